@@ -1,27 +1,40 @@
-# A wrong clock prolongs an `Idempotency-Key`
+# A wrong clock prolonged an `Idempotency-Key`
 
-**Open. Found by** the [review of the relaxed checks](../review-of-relaxed-checks.md).
+**Fixed wherever a node can tell. Found by** the [review of the relaxed checks](../review-of-relaxed-checks.md).
 
-**Symptom.** A client writes A, B and, 11 minutes later, A again with A's key. The last write gets a 200, and the row keeps B. Each case ran once, on six namespaces, with shifted clocks for the 11 minutes.
+**Symptom.** A client writes A, B and, 11 minutes later, A again with A's key. The last write got a 200, and the row kept B.
 
-| Clocks | The last write |
+**Cause.** Since [known-3](known-3-wrong-clock-expires-keys-and-restore-points.md), the store's clock dates and expires a receipt, and nothing else bounded it.
+A step back and its correction also looked like a forward step, which `ReceiptClock` ignores for 10 minutes.
+
+**Fix** (`commit/key_expiry.rs`). A key also ends on any of three proofs that its 10 minutes are over. No stored byte changes.
+
+| Proof | Covers |
 |---|---|
-| All right, also with receipts of 0.4.0; no `Date`; a node leads or lags by 14 minutes; the second of two buckets lags | Applies |
-| The store led by 14 minutes at the first write | Discarded |
-| The store's `Date` stands still | Discarded |
-| The store lagged by 5 minutes for 2 s, shortly before the last write, while another namespace was written | Discarded |
-| A node of 0.4.0 led by 14 minutes at the first write | Discarded |
+| Its fingerprint is that old, by the monotonic clocks of its owners | Any error of any wall clock, such as a lead or a `Date` that stands still, for one owner. It is up to 10 s late |
+| Both clocks have passed its expiry, and the store's has not shown its date in the last 10 minutes | A backward step, brief or lasting, also after a restart. Each lease read adds to that history |
+| Its date is in the future of two clocks that agree, and the nodes' clocks show 10 minutes since its write | A lead that exceeds the elapsed time, also after a restart |
 
-**Cause.** Since [known-3](known-3-wrong-clock-expires-keys-and-restore-points.md), the first bucket's clock overrules the node's, and nothing bounds a receipt that expires over 10 minutes from now.
-A step back and its correction look like a forward step, which `ReceiptClock` ignores for 10 minutes. A key lasts longer by the clock's error. A store that checks signatures limits its own error to 15 minutes.
+**Cost.** A lock and a comparison for each lease read and each commit, and a few comparisons for each keyed receipt in it.
 
-**No rule is right across a restart.** Time that passes while no node runs shows only in wall clocks. A receipt that a clock dated 9 minutes ahead, 11 minutes ago, equals one that a right clock dated 2 minutes ago.
-The first write must apply, and the second must not. Release 0.4.0 has the same bug with its owner's clock.
-
-| Option within one process | Verdict, by reasoning; none was built |
+| Rejected, by reasoning | Why |
 |---|---|
-| Expire a receipt once this owner has known it for 10 minutes of monotonic time | It ends no key early. It needs that time for each receipt, and a key still lasts up to 10 minutes after a restart |
-| Ignore only the net step of the last 10 minutes | A receipt that was dated during a brief lag then expires early, and its write applies twice |
-| Keep the node's clock while the store's has stepped away from it | It fixes the brief step. After a lasting one, restarted nodes disagree with the others, unless that also ends after 10 minutes |
+| Ignore only the net step of the last 10 minutes | A receipt that was dated during a brief lag expires early, and its write applies twice |
+| Let the nodes' clocks decide once the store's has stepped | With a node that leads, that is known-3 again |
+| Keep only the lowest time that the store has shown | A lag above the key's age still prolongs it |
+| Take a missing fingerprint for an expired one | Not every receipt has one, such as those of the usage ledger |
 
-**Test.** `tests/faults/wrong_clock_prolongs_idempotency_key.py`, also with `--brief-step`. Both are expected failures.
+## What remains, and why no rule can fix it
+
+Time that passes while no owner measures it shows only in wall clocks. These two histories leave the same head, and the same clocks for the process that starts at 12:11:
+
+| | First write | Its node's clock | The store's clock | The second write must |
+|---|---|---|---|---|
+| The store led by 9 minutes | 12:00 | 12:00 | 12:09 | apply |
+| The node lagged by 9 minutes | 12:09 | 12:00 | 12:09 | change nothing, as `--lagging-node` of `expired_idempotency_key_discards_write.py` requires |
+
+Any rule gives both the same answer. The second is kept, since its repeat is within the promised window and would overwrite a newer write. An error instead of the 200 would break that promise too.
+The same holds for a store that has lagged since before the process started, and for the receipt of a 0.4.0 node that led.
+Such a key ends with the clock's error, and at the latest 10 minutes after the new owner's first commit. Another body gets a 400 meanwhile, so only an equal write is discarded.
+
+**Tests.** `cluster/store_clock.rs`, and `tests/faults/wrong_clock_prolongs_idempotency_key.py`, also with `--brief-step`. Its `--short-lead` is the expected failure.

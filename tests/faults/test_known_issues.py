@@ -23,7 +23,7 @@ DETERMINISTIC_SCRIPTS: list[str] = [
     "incomplete_listing_hides_objects.py",
     "bucket_faults_block_writes.py --start",
     "sdk_retry_after_429_fails_for_repeated_body.py --format-4",
-    "wrong_clock_prolongs_idempotency_key.py",
+    "wrong_clock_prolongs_idempotency_key.py --short-lead",
 ]
 # The triggers of these depend on timing, so a pass does not fail the suite. A failed set-up does: see setup_steps.py.
 TIMED_SCRIPTS = [
@@ -39,7 +39,6 @@ TIMED_SCRIPTS = [
     "compressed_write_burst_reaches_deadline.py",
     "cold_query_reads_all_similar_rows.py",
     "incomplete_listing_hides_objects.py --purge",
-    "wrong_clock_prolongs_idempotency_key.py --brief-step",
     "cache_loss_exceeds_limits.py",
     "cache_loss_exceeds_limits.py --throttled",
     "cache_loss_exceeds_limits.py --busy",
@@ -59,6 +58,8 @@ FIXED_SCRIPTS = [
     "node_starts_during_bucket_outage.py",
     "node_starts_during_bucket_outage.py --own-fault",
     "bucket_rollback_keeps_branch.py",
+    "wrong_clock_prolongs_idempotency_key.py",
+    "wrong_clock_prolongs_idempotency_key.py --brief-step",
     "expired_idempotency_key_discards_write.py",
     "expired_idempotency_key_discards_write.py --lagging-node",
     "id_lookups_exceed_memory_bound.py",

@@ -4,7 +4,8 @@ A client writes A, B and, 11 minutes later, A again with A's key. For the first 
 that a proxy gives the store are 11 minutes behind, which stands for the time that passes.
 Trigger: the store's clock leads the node's by 14 minutes at the first two writes, and is then corrected. With `--brief-step`
 it is right at all three, but lags by 5 minutes for 3 s before the third. The control has no wrong clock.
-Cause: commit/receipt_clock.rs dates a receipt by the store's clock, and ignores each forward step of the last 10 minutes.
+With `--short-lead` it leads by 9 minutes. That is a known issue: the next process sees the same as 2 minutes after the writes
+of a node that lagged by 9 minutes, when the third write is a repeat.
 """
 
 import subprocess
@@ -16,7 +17,7 @@ from harness import Cluster, run_check
 from setup_steps import commit_write, retry_step
 from storage_faults import ProxiedRequest, Response, start_store_proxy
 
-ELAPSED_SECONDS, LEAD_SECONDS, STEP_SECONDS = 660, 840, 300
+ELAPSED_SECONDS, LEAD_SECONDS, STEP_SECONDS = 660, 540 if "--short-lead" in sys.argv else 840, 300
 CLOCK_OFFSET_SOURCE = f"""
 #define _GNU_SOURCE
 #include <sys/syscall.h>

@@ -64,6 +64,8 @@ pub struct MetadataChange {
 pub struct Idempotency {
     pub(crate) key_hash: u128,
     pub(crate) request_hash: u64,
+    /// From format version 5, a receipt has the XOR of both hashes.
+    pub(crate) route_hash: u64,
 }
 
 impl Idempotency {
@@ -78,7 +80,13 @@ impl Idempotency {
         Self {
             key_hash: XxHash3_128::oneshot(key),
             request_hash: XxHash3_64::oneshot(request_body),
+            route_hash: 0,
         }
+    }
+
+    /// Distinguishes the write from those with the same key and body, but another `route_name`.
+    pub fn with_route(self, route_name: &str) -> Self {
+        Self { route_hash: twox_hash::XxHash3_64::oneshot(route_name.as_bytes()), ..self }
     }
 }
 

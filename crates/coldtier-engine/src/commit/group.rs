@@ -149,8 +149,8 @@ impl Committer {
 
         let apply_deadline = self.runtime.now() + APPLY_TIME_MAX;
         let mut yield_at = self.runtime.now() + YIELD_INTERVAL;
-        let mut head = base.head.clone();
         let receipt_time = self.read_receipt_time(namespace.slot);
+        let mut head = self.remove_ended_keys(&base.head, receipt_time);
         receipt::remove_expired_writes(&mut head, receipt_time);
         let mut outcomes = Vec::<CommitResult<WriteOutcome>>::with_capacity(group.len());
         let mut earliest_deadline = None::<Instant>;

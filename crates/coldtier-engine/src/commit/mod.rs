@@ -6,6 +6,7 @@ mod deletions;
 mod early_write_set;
 mod group;
 mod head_memory;
+mod key_expiry;
 mod mutation;
 mod postponement;
 mod preparation;

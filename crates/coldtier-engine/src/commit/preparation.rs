@@ -46,7 +46,11 @@ impl Committer {
         let (stored, _head_memory) = self.load_head_for_commit(namespace, context).await?;
         self.write_order.observe_head(options, &stored.head);
         let time = self.read_receipt_time(namespace.slot);
-        let result = if receipt::find_receipt(&stored.head.log, options, time).is_some() {
+        let is_repeat =
+            receipt::find_receipt(&stored.head.log, options, time).is_some_and(|receipt| {
+                !self.read_key_expiry(&stored.head, time).has_key_ended(&receipt)
+            });
+        let result = if is_repeat {
             options.position.iter().for_each(|p| p.set_write_set(WriteSet::default()));
             let result = self
                 .commit_mutation(namespace, Arc::new(receipt::Repeat), Some(options.clone()))

@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use coldtier_index::format::FormatVersion;
 
 use super::receipt_clock::{IDEMPOTENCY_WINDOW_MS, ReceiptTime};
 use super::{CommitScope, Committer, Mutation};
@@ -45,7 +46,11 @@ impl Mutation for Repeat {
 }
 
 fn identify_write(options: &WriteOptions) -> Idempotency {
-    options.idempotency.unwrap_or(Idempotency { key_hash: options.commit_id, request_hash: 0 })
+    options.idempotency.unwrap_or(Idempotency {
+        key_hash: options.commit_id,
+        request_hash: 0,
+        route_hash: 0,
+    })
 }
 
 fn identify_call(options: &WriteOptions, attempt: RequestAttempt) -> u64 {
@@ -232,7 +237,10 @@ impl Committer {
                 calls.unconfirmed_until_ms = Some(time.logical_ms);
             }
         }
-        let Idempotency { key_hash, request_hash } = identify_write(options);
+        let Idempotency { key_hash, mut request_hash, route_hash } = identify_write(options);
+        if self.format.get_write_version() >= FormatVersion::V5 {
+            request_hash ^= route_hash;
+        }
         let operation = options.attempt.filter(|attempt| attempt.operation_started_at.is_some());
         let has_room = log.count_receipts() < OPERATION_RECEIPT_COUNT_MAX
             || outcome.destruction == Some(RestorePointReason::NamespaceDeletion);
@@ -262,7 +270,9 @@ impl Committer {
 }
 
 pub(super) fn replay_receipt(receipt: Receipt, options: &WriteOptions) -> Result<WriteOutcome> {
-    if options.idempotency.is_some_and(|key| key.request_hash != receipt.request_hash) {
+    let is_same_request =
+        |key: Idempotency| [0, key.route_hash].contains(&(key.request_hash ^ receipt.request_hash));
+    if !options.idempotency.is_none_or(is_same_request) {
         return Err(EngineError::InvalidRequest(format!(
             "the Idempotency-Key was used for a different request, at snapshot_version {}",
             receipt.snapshot_version

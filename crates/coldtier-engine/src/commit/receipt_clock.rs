@@ -7,7 +7,7 @@
 //! which only keeps a fingerprint longer.
 //!
 //! An `Idempotency-Key` must also expire while no node runs, so its receipt uses the wall clock,
-//! which every node corrects by that of the store.
+//! which every node corrects by that of the store. `key_expiry` bounds the effect of its errors.
 
 use std::collections::VecDeque;
 

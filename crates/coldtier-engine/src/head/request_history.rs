@@ -98,6 +98,15 @@ impl RequestHistory {
         self.blocks.iter().any(|block| block.fingerprints.binary_search(&fingerprint).is_ok())
     }
 
+    /// Reports whether the history has the request, but only before `time_ms`.
+    pub(crate) fn is_request_before(&self, request_hash: u64, time_ms: i64) -> bool {
+        let fingerprint = compute_fingerprint(request_hash);
+        let has_request = |block: &Block| block.fingerprints.binary_search(&fingerprint).is_ok();
+        let is_earlier = |block: &&Block| block.latest_ms < time_ms;
+        self.blocks.iter().take_while(is_earlier).any(has_request)
+            && !self.blocks.iter().skip_while(is_earlier).any(has_request)
+    }
+
     pub(crate) fn remove_requests_before(&mut self, time_ms: i64) {
         self.blocks.retain(|block| block.latest_ms >= time_ms);
         self.incomplete_until_ms.take_if(|until_ms| *until_ms < time_ms);

@@ -325,7 +325,11 @@ impl Lifecycle {
     ) -> Result<()> {
         let CopyOperation { id, source, .. } = &task.operation;
         // The receipt keeps the result through a deletion.
-        let idempotency = Some(Idempotency { key_hash: *id, request_hash: Idempotency::COPY_HASH });
+        let idempotency = Some(Idempotency {
+            key_hash: *id,
+            request_hash: Idempotency::COPY_HASH,
+            route_hash: 0,
+        });
         loop {
             // The condition on the version replaces the checks against a replay.
             let options = WriteOptions::without_client(*id, self.runtime.now() + ATTEMPT_TIMEOUT);

@@ -1,10 +1,11 @@
 //! The typed interface to the scheduler.
 
+mod clock_history;
 mod multipart;
 mod request_limits;
 
 use std::collections::BTreeSet;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,13 +14,14 @@ use coldtier_runtime::Runtime;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 
+use self::clock_history::ClockHistory;
 use self::multipart::OpenUploads;
 pub(crate) use self::multipart::{MultipartUpload, execute_write};
 use crate::backend::{BodySink, Operation, PutCondition, Response};
 use crate::scheduler::Scheduler;
 use crate::{
-    Backend, BackendError, ETag, ObjectEntry, RequestContext, StorageConfig, StorageError,
-    StorageMetrics, keys,
+    Backend, BackendError, ETag, ObjectEntry, RequestClass, RequestContext, StorageConfig,
+    StorageError, StorageMetrics, keys,
 };
 
 /// The scheduler repeats no conditional write whose outcome is unknown.
@@ -63,12 +65,14 @@ pub enum SwapOutcome {
 pub struct Storage {
     scheduler: Arc<Scheduler>,
     open_uploads: Arc<Mutex<OpenUploads>>,
+    clock_history: Arc<Mutex<ClockHistory>>,
 }
 
 impl Storage {
     /// Creates a client. It starts no task.
     pub fn new(backend: Arc<dyn Backend>, runtime: Runtime, config: StorageConfig) -> Self {
         Self {
+            clock_history: Arc::new(Mutex::new(ClockHistory::new(runtime.now()))),
             scheduler: Arc::new(Scheduler::new(backend, runtime, config)),
             open_uploads: Arc::default(),
         }
@@ -276,6 +280,20 @@ impl Storage {
         bounds.map_or(wall_ms, |(lower_ms, upper_ms)| wall_ms.max(lower_ms).min(upper_ms))
     }
 
+    /// Returns ranges that cover the Unix times which the store's clock has shown in the last 10 minutes,
+    /// with the present time at the end of the last one. There are none if the store has told no time.
+    pub fn list_shown_times(&self) -> Vec<RangeInclusive<i64>> {
+        self.read_store_clock();
+        self.clock_history.lock().list_shown_times()
+    }
+
+    fn read_store_clock(&self) {
+        let mut history = self.clock_history.lock();
+        if let Some(bounds) = self.scheduler.backend.get_time_bounds() {
+            history.record_reading(self.get_runtime().now(), bounds);
+        }
+    }
+
     /// Completes when the bucket at `bucket_index` has answered no request of this node for about a
     /// second. While the bucket is idle, all callers together probe it twice a second.
     pub async fn wait_for_bucket_outage(&self, bucket_index: usize) {
@@ -320,6 +338,9 @@ impl Storage {
         context: &RequestContext,
     ) -> Result<Response, StorageError> {
         let result = self.scheduler.execute(key, operation, context, None).await;
+        if context.class == RequestClass::Lease {
+            self.read_store_clock();
+        }
         result.map_err(|error| StorageError::from_backend(key, error))
     }
 

@@ -335,8 +335,9 @@ pub(super) async fn build_write_options(scope: &RequestScope<'_>) -> Result<Writ
     let (body, retry_count) = (scope.body.clone(), parse_retry_count(&scope.parts.headers));
     let started_at = estimate_operation_start(&scope.parts.headers, scope.started_at);
     let fingerprints = parse_fingerprints(&scope.parts.headers);
+    let route_name = scope.route.get_label();
     let identify = move || WriteOptions {
-        idempotency: key.map(|key| Idempotency::new(key.as_bytes(), &body)),
+        idempotency: key.map(|key| Idempotency::new(key.as_bytes(), &body).with_route(route_name)),
         attempt: Some(
             RequestAttempt::new(&body, retry_count)
                 .with_confirmation(started_at)

@@ -205,6 +205,7 @@ pub(crate) struct Environment {
     pub(crate) bucket_count: Mutex<usize>,
     /// The instant at which the store's clock was 0, if it tells its time.
     pub(crate) store_clock_origin: std::sync::OnceLock<tokio::time::Instant>,
+    pub(crate) store_clock_offset_ms: Mutex<i64>,
     /// The age that listings report for every object, if any.
     pub(crate) listed_object_age: Mutex<Option<Duration>>,
     /// The keys of the storage requests other than those for the routing map.
@@ -381,7 +382,8 @@ impl PeerTransport for Endpoint {
 #[async_trait]
 impl Backend for Endpoint {
     fn get_time_bounds(&self) -> Option<(i64, i64)> {
-        let time_ms = self.environment.store_clock_origin.get()?.elapsed().as_millis() as i64;
+        let time_ms = self.environment.store_clock_origin.get()?.elapsed().as_millis() as i64
+            + *self.environment.store_clock_offset_ms.lock();
         Some((time_ms - 500, time_ms + 1500))
     }
 

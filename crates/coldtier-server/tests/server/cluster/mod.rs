@@ -38,6 +38,7 @@ mod shared_delay;
 mod skipped_terms;
 mod slow_nodes;
 mod snapshot_pins;
+mod store_clock;
 mod task_groups;
 mod tenant_isolation;
 mod tenants;
