@@ -19,7 +19,7 @@ pub(crate) fn bind_rows(
     mut visit: impl FnMut(RowKind, Document) -> Result<()>,
 ) -> Result<(BoundWrite, WriteSet)> {
     let binder = RowBinder::new(schema, request.allow_missing_vectors);
-    let mut hashes = RowHashes::new(schema);
+    let mut hashes = RowHashes::new(request, schema);
     for kind in RowKind::ALL {
         for row in WriteRequest::drain_rows(request, kind) {
             let row = row?;

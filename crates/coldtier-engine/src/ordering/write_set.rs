@@ -29,6 +29,9 @@ pub(crate) struct WriteSet {
     declarations: BTreeMap<u64, AttributeChange>,
     /// The values of its upserts.
     values: Vec<u64>,
+    /// Whether `keys` stands for the ids among them, which halves the memory of millions of rows.
+    #[serde(skip)]
+    omits_id_values: bool,
     /// Whether it has a patch by id or a condition.
     reads_rows: bool,
     /// The attributes that it patches, and those that its operations by filter read.
@@ -76,15 +79,18 @@ pub(super) struct RowHashes {
     seeds: BTreeMap<AttributeId, u64>,
     keys: Vec<u64>,
     values: Vec<u64>,
+    omits_id_values: bool,
     patched_names: BTreeSet<u64>,
     has_patches: bool,
 }
 
 impl RowHashes {
-    pub(super) fn new(schema: &Schema) -> Self {
+    pub(super) fn new(request: &WriteRequest, schema: &Schema) -> Self {
         let seeds =
             schema.attributes.iter().map(|(name, attribute)| (attribute.id, hash_name(name)));
-        Self { seeds: seeds.collect(), ..Self::default() }
+        let omits_id_values =
+            request.deferred_rows.is_some() && request.count_rows(RowKind::Upsert) > 0;
+        Self { seeds: seeds.collect(), omits_id_values, ..Self::default() }
     }
 
     /// Unlike its bound form, `patch` also names the attributes that have no type.
@@ -99,7 +105,9 @@ impl RowHashes {
         if kind != RowKind::Upsert {
             return;
         }
-        self.values.push(key);
+        if !self.omits_id_values {
+            self.values.push(key);
+        }
         for (id, value) in &document.attributes {
             let elements = match value {
                 Value::Array(elements) => elements,
@@ -120,7 +128,8 @@ impl WriteSet {
     pub(crate) fn into_upsert_hashes(self) -> Option<UpsertHashes> {
         let has_other_effect =
             self.is_global || self.changes_schema || self.reads_rows || self.has_filter();
-        (!has_other_effect).then_some(UpsertHashes { keys: self.keys, values: self.values })
+        (!has_other_effect && !self.omits_id_values)
+            .then_some(UpsertHashes { keys: self.keys, values: self.values })
     }
 
     #[cfg(test)]
@@ -136,7 +145,8 @@ impl WriteSet {
         base_schema: Option<&Schema>,
         schema: &Schema,
     ) -> Self {
-        let RowHashes { mut keys, values, mut patched_names, has_patches, .. } = rows;
+        let RowHashes { mut keys, values, omits_id_values, mut patched_names, has_patches, .. } =
+            rows;
         let mut is_global = request
             .schema
             .keys()
@@ -167,6 +177,7 @@ impl WriteSet {
                 .map(|(name, change)| (hash_name(name), change.clone()))
                 .collect(),
             values: sort_hashes(values),
+            omits_id_values,
             reads_rows: has_patches || write.conditions != WriteConditions::default(),
             patched_names: Vec::from_iter(patched_names),
             filter_names: sort_hashes(filter_names),
@@ -195,7 +206,7 @@ impl WriteSet {
 
     /// Reports whether its serialized form is complete.
     pub(super) fn is_serializable(&self) -> bool {
-        self.declarations.is_empty()
+        self.declarations.is_empty() && !self.omits_id_values
     }
 
     pub(crate) fn has_filter(&self) -> bool {
@@ -235,8 +246,11 @@ impl WriteSet {
     fn may_match_new_rows_of(&self, other: &Self) -> bool {
         have_common_hash(&self.filter_names, &other.patched_names)
             || self.filters.iter().any(|required| match required {
-                Some(values) => have_common_hash(values, &other.values),
-                None => !other.values.is_empty(),
+                Some(values) => {
+                    have_common_hash(values, &other.values)
+                        || (other.omits_id_values && have_common_hash(values, &other.keys))
+                }
+                None => other.omits_id_values || !other.values.is_empty(),
             })
     }
 

@@ -18,6 +18,7 @@ use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use crate::harness::*;
+use crate::write_resources::deferred_rows::defer_rows;
 
 fn register_write(node: &TestNode, age_seconds: u64) -> OrderRegistration {
     let time = node.runtime.now() - Duration::from_secs(age_seconds);
@@ -59,6 +60,21 @@ async fn filter_on_an_untyped_attribute_overlaps_the_write_that_types_it() {
     let older = WriteRequest { delete_by_filter: Some(filter), ..Default::default() };
     assert!(!is_overtaken(&node, older, create_tagged_upsert(2, tag)).await);
     assert_eq!(node.get_metadata().await.row_count, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn filter_on_ids_overlaps_the_deferred_upserts_that_it_may_match() {
+    for (comparison, id, expected) in
+        [(Comparison::Eq, 2, false), (Comparison::Gt, 1, false), (Comparison::Eq, 3, true)]
+    {
+        let node = TestNode::start_owner().await;
+        node.write_rows(create_tagged_upsert(1, Value::Null)).await.unwrap();
+        let filter =
+            Filter::Attribute("id".into(), Predicate::Compare(comparison, Value::Uint(id)));
+        let newer = WriteRequest { delete_by_filter: Some(filter), ..Default::default() };
+        let older = defer_rows(create_tagged_upsert(2, Value::Null));
+        assert_eq!(is_overtaken(&node, older, newer).await, expected, "{comparison:?} {id}");
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -292,10 +292,13 @@ impl SegmentBuilder {
             Some(clustered) => clustered.compute_row_order(self.rows.get_row_count()),
             None => (0..self.rows.get_row_count()).collect(),
         };
-        let ordinals = invert_permutation(&order);
+        // Without vectors, the order is its own inverse.
+        let ordinals = clustered.is_some().then(|| invert_permutation(&order));
         let mut indexes = SpillBuffer::new(self.scratch_directory.clone());
         let mut write_rows = || self.write_rows_and_fields(&mut output, &order);
-        let write_indexes = || self.write_vector_indexes(&mut indexes, clustered, &ordinals);
+        let write_indexes = || {
+            self.write_vector_indexes(&mut indexes, clustered, ordinals.as_ref().unwrap_or(&order))
+        };
         // Each fills the cores while the other is serial or waits for an upload.
         let (root, sections) = match self.rows.get_row_count() {
             ..PARALLEL_ROW_COUNT_MIN => (write_rows(), write_indexes()),
@@ -316,6 +319,7 @@ impl SegmentBuilder {
             encoded_root = create_stub(root, encoded_root.len() as u64)?;
         }
         output.flush()?;
+        let ordinals = ordinals.unwrap_or(order);
         Ok(BuiltSegment { root: encoded_root, data_length: output.get_offset(), ordinals })
     }
 

@@ -113,6 +113,17 @@ pub trait RowSource: Send + Sync {
 
     /// Returns the rows of a [`super::bind::TypeSample`] of the operations of `kind`, if there is one.
     fn get_type_sample(&self, kind: RowKind) -> Option<&[UntypedRow]>;
+
+    /// Returns the offset of each operation's id for [`Self::read_id`], in the order of [`RowKind::ALL`].
+    /// There are none unless a copy of the ids would take much memory.
+    fn iter_id_offsets(&self) -> Box<dyn Iterator<Item = u64> + Send> {
+        Box::new(std::iter::empty())
+    }
+
+    /// Decodes the string id at `offset`.
+    fn read_id(&self, _offset: u64) -> Option<Value> {
+        None
+    }
 }
 
 /// A shared [`RowSource`], which equals only its clones.

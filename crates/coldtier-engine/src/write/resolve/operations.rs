@@ -45,7 +45,7 @@ impl OperationPacker {
                 }
             });
         }
-        let rows = RowPacker::default();
+        let rows = RowPacker::new(request.deferred_rows.as_ref(), schema);
         Self { rows, upsert_count: 0, patch_count: 0, compared_ids, condition_ids }
     }
 

@@ -1,7 +1,7 @@
 //! The time and memory of writes, on a node whose computations can be slow.
 
 mod deadlines;
-mod deferred_rows;
+pub(crate) mod deferred_rows;
 mod memory;
 mod patches;
 

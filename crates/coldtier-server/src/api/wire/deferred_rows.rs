@@ -11,6 +11,7 @@ use coldtier_index::model::bind::TypeSample;
 use coldtier_index::model::{
     IndexError, RowIterator, RowKind, RowSource, UntypedRow, VECTOR_ATTRIBUTE, Value, Vector,
 };
+use serde::Deserialize;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde_json::value::RawValue;
 
@@ -26,8 +27,24 @@ pub(super) type RawColumns<'a> = Attributes<&'a RawValue, &'a RawValue>;
 
 type Elements<T> = Box<dyn Iterator<Item = Result<T>> + Send>;
 
-/// The text of the upserts, patches and deletes, by [`RowKind`].
-pub(super) struct BodyRows([RowLists; 3]);
+/// A copy of string ids up to this size is cheaper than the pass that finds their offsets.
+const COPIED_ID_BYTES_MAX: usize = 8 << 20;
+
+/// The text of the upserts, patches and deletes.
+pub(super) struct BodyRows {
+    body: Bytes,
+    /// By [`RowKind`].
+    lists: [RowLists; 3],
+    /// The length of all string ids.
+    id_byte_count: usize,
+}
+
+/// The id of a row.
+#[derive(Deserialize)]
+struct RawRow<'a> {
+    #[serde(borrow)]
+    id: &'a RawValue,
+}
 
 /// The text of the operations of one kind.
 #[derive(Default)]
@@ -62,7 +79,7 @@ impl BodyRows {
         lists: [(Option<&RawValue>, Option<RawColumns>); 3],
         mut visit: impl FnMut(RowKind, &UntypedRow),
     ) -> Result<Self> {
-        let mut parsed = Self(Default::default());
+        let mut parsed = Self { body: body.clone(), lists: Default::default(), id_byte_count: 0 };
         for (kind, (rows, columns)) in RowKind::ALL.into_iter().zip(lists) {
             let columns = (columns.map(|columns| ColumnTexts::new(body, columns)).transpose())
                 .map_err(|error| error.add_context(get_field_name(kind, "columns")))?;
@@ -74,9 +91,12 @@ impl BodyRows {
                 visit(kind, &row);
                 sample.add_row(&row);
                 lists.row_count += 1;
+                if let Value::String(id) = &row.id {
+                    parsed.id_byte_count += id.len();
+                }
             }
             lists.type_sample = sample.into_rows();
-            parsed.0[kind as usize] = lists;
+            parsed.lists[kind as usize] = lists;
         }
         Ok(parsed)
     }
@@ -84,15 +104,15 @@ impl BodyRows {
 
 impl RowSource for BodyRows {
     fn count_rows(&self, kind: RowKind) -> usize {
-        self.0[kind as usize].row_count
+        self.lists[kind as usize].row_count
     }
 
     fn get_type_sample(&self, kind: RowKind) -> Option<&[UntypedRow]> {
-        self.0[kind as usize].type_sample.as_deref()
+        self.lists[kind as usize].type_sample.as_deref()
     }
 
     fn iter_rows<'a>(&self, kind: RowKind) -> RowIterator<'a> {
-        let mut rows = self.0[kind as usize].iter_rows(kind);
+        let mut rows = self.lists[kind as usize].iter_rows(kind);
         Box::new(iter::from_fn(move || {
             // The first pass has checked that limit, and this one may change threads.
             reset_structure_limit();
@@ -100,6 +120,39 @@ impl RowSource for BodyRows {
             Some(row.map(Cow::Owned).map_err(|error| IndexError::InvalidRequest(error.to_string())))
         }))
     }
+
+    fn iter_id_offsets(&self) -> Box<dyn Iterator<Item = u64> + Send> {
+        let mut arrays = Vec::new();
+        for (kind, lists) in RowKind::ALL.into_iter().zip(&self.lists) {
+            arrays.extend(lists.columns.iter().map(|columns| (columns.ids.clone(), false)));
+            arrays.extend(lists.rows.iter().map(|rows| (rows.clone(), kind != RowKind::Delete)));
+        }
+        arrays.retain(|_| self.id_byte_count > COPIED_ID_BYTES_MAX);
+        let body_address = self.body.as_ptr().addr();
+        let addresses = arrays
+            .into_iter()
+            .flat_map(|(text, has_rows)| iter_array(text, move |text| locate_id(text, has_rows)));
+        Box::new(addresses.map_while(move |address| Some((address.ok()? - body_address) as u64)))
+    }
+
+    fn read_id(&self, offset: u64) -> Option<Value> {
+        let mut text = serde_json::Deserializer::from_slice(&self.body[offset as usize..]);
+        String::deserialize(&mut text).ok().map(Value::String)
+    }
+}
+
+/// Returns the address of the id in the row or id at the start of `text`, and the length of that element.
+fn locate_id(text: &[u8], is_row: bool) -> Result<(usize, usize)> {
+    fn parse_start<'a, T: Deserialize<'a>>(text: &'a [u8]) -> Result<(T, usize)> {
+        let mut values = serde_json::Deserializer::from_slice(text).into_iter();
+        let value = values.next().expect("the first pass has read an element");
+        Ok((value.map_err(convert_error)?, values.byte_offset()))
+    }
+    let (id, length) = match is_row {
+        true => parse_start(text).map(|(RawRow { id }, length)| (id, length))?,
+        false => parse_start(text)?,
+    };
+    Ok((id.get().as_ptr().addr(), length))
 }
 
 fn get_field_name(kind: RowKind, form: &str) -> String {

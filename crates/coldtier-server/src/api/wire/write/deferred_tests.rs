@@ -76,6 +76,26 @@ fn invalid_bodies_have_the_same_error() {
     }
 }
 
+#[test]
+fn each_offset_of_many_string_ids_has_the_id_of_its_operation() {
+    let deletes = Vec::from_iter((0..140_000).map(|index| format!("{index:064}")));
+    let body = format!(
+        r#"{{"deletes": {deletes:?}, "patch_rows": [{{"a": null, "id": "\ud800"}}],
+            "upsert_rows": [ {{"a": "id", "vector": [1], "\u0069d": "a\"\u00e9"}} , {{"id": ""}}],
+            "upsert_columns": {{"a": ["x", "y"], "id": [ "b\/" ,"c"]}},
+            "patch_columns": {{"id": ["d"]}}}}"#
+    );
+    let body = Bytes::from(body);
+    let Ok(ParsedWrite::Rows(request, _)) = parse_sized_write(&body, usize::MAX) else {
+        panic!("the body is invalid");
+    };
+    let source = &request.deferred_rows.as_ref().unwrap().0;
+    let rows = RowKind::ALL.into_iter().flat_map(|kind| source.iter_rows(kind));
+    let expected = Vec::from_iter(rows.map(|row| Some(row.unwrap().id.clone())));
+    assert_eq!(expected.len(), deletes.len() + 6);
+    assert!(source.iter_id_offsets().map(|offset| source.read_id(offset)).eq(expected));
+}
+
 proptest! {
     #[test]
     fn concatenated_vectors_are_divided_alike(row_count in 1..8_usize, dimension_count in 1..8_usize) {
