@@ -40,7 +40,7 @@ pub use auth::{ApiKeyArgs, ApiKeyError, ApiKeys};
 pub use body::BODY_BYTES_MAX;
 pub(crate) use body::{
     CONTENDED_TIMEOUT, SMALL_BODY_BYTES, UnpolledBody, get_current_request_kind,
-    get_decompressed_size, is_clone_request, reserve_peer_response,
+    get_decompressed_size, is_clone_request, reserve_peer_response, wait_for_contention,
 };
 pub(crate) use delegated_body::{AcceptedBody, BodyReservation};
 pub(crate) use error::{ApiError, ErrorKind, forbid_retry, is_retry_forbidden};
@@ -178,6 +178,15 @@ impl ApiState {
         expected_at: Instant,
     ) -> UnpolledBody {
         self.0.bodies.unpolled.add_body(api_key, body, expected_at)
+    }
+
+    /// Returns the budget of the decompressed form of `body`, if that is compressed.
+    pub(crate) fn find_decompressed_budget(
+        &self,
+        body: &[u8],
+        route: &Route,
+    ) -> Option<Arc<coldtier_runtime::FairQueue>> {
+        self.0.bodies.budgets.find_decompressed_budget(body, route).cloned()
     }
 }
 

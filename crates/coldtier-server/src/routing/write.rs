@@ -29,8 +29,8 @@ use super::forward::{
 use super::guard::{ReplayGuard, check_admission};
 use super::{NamespaceRequest, Routing};
 use crate::api::{
-    ApiError, ErrorKind, NamespaceOperation, Route, WriteAttempt, get_decompressed_size,
-    is_clone_request,
+    ApiError, BodyBudget, ErrorKind, NamespaceOperation, Route, WriteAttempt,
+    get_decompressed_size, is_clone_request,
 };
 use crate::net::socket::ClientProbe;
 
@@ -253,11 +253,18 @@ impl Routing {
         if let Some(registration) = registration {
             let (routing, commit_id) = (self.clone(), options.commit_id);
             let operation = forwarded.is_some_and(|write| write.is_polled).then(|| request.clone());
+            let extensions = &request.parts.extensions;
+            let route = extensions.get().filter(|_| operation.is_some() || request.is_polled());
+            let decompressed = route
+                .and_then(|route| self.api_state.find_decompressed_budget(&request.body, route));
+            let received = extensions.get::<BodyBudget>().filter(|_| operation.is_some());
+            let received = received.map(|budget| budget.0.clone());
             registration.set_origin(Arc::new(EntryNode {
                 routing,
                 commit_id,
                 forwarded,
                 operation,
+                held_budgets: decompressed.into_iter().chain(received).collect(),
             }));
             options.position = Some(registration.get_position());
         }

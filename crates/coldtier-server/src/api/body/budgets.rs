@@ -62,6 +62,16 @@ impl BodyBudgets {
         &self.memory[Budget::Bodies(stage, class)]
     }
 
+    /// Returns the budget of the decompressed form of `body`, if that is compressed.
+    pub(in crate::api) fn find_decompressed_budget(
+        &self,
+        body: &[u8],
+        route: &Route,
+    ) -> Option<&Arc<FairQueue>> {
+        let select = || self.select_budget(BodyStage::Decompressed, get_declared_size(body), route);
+        body.starts_with(&GZIP_MAGIC).then(select)
+    }
+
     /// Waits until a write of `size` bytes, whose values take `decoded_size`, may be parsed.
     pub(in crate::api) async fn reserve_parsed_write(
         &self,

@@ -15,7 +15,7 @@ use coldtier_runtime::{BlockingClass, Runtime};
 use self::gzip::{GZIP_MAGIC, decompress_gzip, get_declared_size};
 pub(crate) use self::pending_responses::{get_current_request_kind, reserve_peer_response};
 pub(super) use self::reader::{BodyReader, BufferedBody};
-pub(crate) use self::unpolled::{CONTENDED_TIMEOUT, UnpolledBody};
+pub(crate) use self::unpolled::{CONTENDED_TIMEOUT, UnpolledBody, wait_for_contention};
 use super::Route;
 use super::wire::{ParsedWrite, estimate_decoded_size, parse_write};
 

@@ -43,6 +43,23 @@ const POLL_RETRY_DELAY_SECONDS: u16 = 4;
 const RETRIED_BYTES_PER_SECOND: f64 = 12e6;
 const RETRY_PERIOD: Duration = Duration::from_secs(30);
 
+/// Waits until other requests wait for one of `budgets`, or `is_expired`.
+pub(crate) async fn wait_for_contention(
+    runtime: &Runtime,
+    budgets: &[Arc<FairQueue>],
+    is_expired: impl Fn() -> bool,
+) {
+    let mut had_waiters = false;
+    while !is_expired() {
+        // A write that is refused at once also waits for a moment.
+        let has_waiters = budgets.iter().any(|budget| budget.has_waiters());
+        if std::mem::replace(&mut had_waiters, has_waiters) && has_waiters {
+            return;
+        }
+        runtime.sleep(CHECK_INTERVAL).await;
+    }
+}
+
 /// The bodies that await a poll, by API key.
 #[derive(Clone)]
 pub(in crate::api) struct UnpolledBodies {

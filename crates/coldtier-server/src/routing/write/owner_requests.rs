@@ -9,12 +9,14 @@ use std::time::Duration;
 use async_trait::async_trait;
 use coldtier_cluster::Incarnation;
 use coldtier_engine::{ClientProof, OwnershipError, WriteArrival, WriteOrigin};
+use coldtier_runtime::FairQueue;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 
 use super::arrival::RoutedWrite;
 use super::request_polling::QueuedRequests;
+use crate::api::{CONTENDED_TIMEOUT, wait_for_contention};
 use crate::net::socket::ClientProbe;
 use crate::routing::forward::ForwardedWrite;
 use crate::routing::{NamespaceRequest, Routing};
@@ -122,9 +124,22 @@ pub(super) struct EntryNode {
     pub(super) forwarded: Option<ForwardedWrite>,
     /// The request of a forwarded operation, which this node holds from its first challenge on.
     pub(super) operation: Option<NamespaceRequest>,
+    /// The budgets that the attempt of an operation holds, and that its entry node does not watch.
+    pub(super) held_budgets: Vec<Arc<FairQueue>>,
 }
 
 impl EntryNode {
+    /// Waits until the attempt must yield its memory to other requests. A later poll starts another.
+    async fn wait_for_displacement(&self) -> OwnershipError {
+        if self.held_budgets.is_empty() {
+            return std::future::pending().await;
+        }
+        self.routing.runtime.sleep(CONTENDED_TIMEOUT).await;
+        wait_for_contention(&self.routing.runtime, &self.held_budgets, || false).await;
+        let message = "the write was refused: its poll is late, and other requests need its memory";
+        OwnershipError::Unavailable(message.into())
+    }
+
     /// Fails if the forwarder does not answer within `timeout`. It may then send the write again.
     async fn send_request(
         &self,
@@ -156,7 +171,11 @@ impl WriteOrigin for EntryNode {
             let api_key = request.get_ticket().get_holder().api_key;
             self.routing.api_state.add_unpolled_body(api_key, &request.body, sent_at)
         });
-        let reply = self.send_request(OwnerRequest::ConfirmClient, CONFIRMATION_TIMEOUT).await?;
+        let reply = tokio::select! {
+            biased;
+            reply = self.send_request(OwnerRequest::ConfirmClient, CONFIRMATION_TIMEOUT) => reply?,
+            error = self.wait_for_displacement() => return Err(error),
+        };
         // The entry node measures `age` after `sent_at`, so no delay makes the write look younger.
         Ok(reply.has_succeeded.then_some(match reply.proof {
             Some(ReportedProof::Nonce) => ClientProof::Nonce,

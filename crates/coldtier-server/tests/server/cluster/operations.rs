@@ -2,6 +2,7 @@
 
 mod equal_bodies;
 mod lifecycle;
+mod long_attempts;
 mod per_call_keys;
 mod queued_polls;
 mod redirects;

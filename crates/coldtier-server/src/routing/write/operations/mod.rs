@@ -56,6 +56,9 @@ const LIMIT_STATUS: StatusCode = StatusCode::INSUFFICIENT_STORAGE;
 /// The wait of a poll for the map of its token.
 const MAP_REFRESH_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// Paces a client whose poll returns to a node that is closing its port.
+const REPEATED_POLL_DELAY: Duration = Duration::from_secs(1);
+
 impl Routing {
     /// Serves a request that has the permission to write.
     pub(in crate::routing) async fn serve_write(
@@ -100,7 +103,9 @@ impl Routing {
                 return create_refusal_error("this node has not read the routing map yet");
             }
             // A member that reads only earlier versions lacks the route of the polls, or that format.
+            // It would also close its port while it relays the poll of a purge.
             let required_version = match format {
+                _ if request.is_operation(NamespaceOperation::Purge) => FormatVersion::V5,
                 Some(ResponseFormat::SingleEnvelope) => FormatVersion::V5,
                 _ => FormatVersion::V4,
             };
@@ -224,6 +229,9 @@ impl Routing {
             for holder in [token.entry_node].into_iter().chain(token.backup_node) {
                 let response = match map.find_member(holder) {
                     _ if holder == self.cluster.get_incarnation() => poll_locally().await,
+                    Some(member) if token.is_purge => {
+                        self.relay_purge_poll(request, member, token).await
+                    }
                     Some(member) => self.ask_peer(request, member, None).await,
                     None => None,
                 };
@@ -240,6 +248,26 @@ impl Routing {
             None if is_relayed => Ok(create_refusal(0, error)),
             None => Err(error),
         }
+    }
+
+    /// A purge waits until a member without an open port has left, which waits for its last request. So
+    /// this node keeps its port open for such a poll, or else makes the client send it again.
+    async fn relay_purge_poll(
+        &self,
+        request: &NamespaceRequest,
+        holder: &Member,
+        token: OperationToken,
+    ) -> Option<Response> {
+        let attempt_count = &self.operations.running_attempt_count;
+        attempt_count.send_modify(|count| *count += 1);
+        let count_guard =
+            scopeguard::guard((), |()| attempt_count.send_modify(|count| *count -= 1));
+        if !self.operations.is_closing.load(Ordering::Relaxed) {
+            return self.ask_peer(request, holder, None).await;
+        }
+        drop(count_guard);
+        self.runtime.sleep(REPEATED_POLL_DELAY).await;
+        Some(token.create_challenge(token.format, token.depth, &format_location_prefix(request)))
     }
 
     /// Reports whether this node knows operation `id`, or the key of its `request` may have another.

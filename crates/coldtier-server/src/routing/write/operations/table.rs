@@ -62,6 +62,7 @@ pub(crate) struct OperationTable {
     pub(super) first_attempt_limit: KeyLimit<UNPOLLED_ATTEMPT_COUNT_MAX>,
     /// Those that a poll has started. A client that never polls cannot take them.
     pub(super) later_attempt_limit: KeyLimit<UNPOLLED_ATTEMPT_COUNT_MAX>,
+    /// Includes the relayed polls of purges.
     pub(super) running_attempt_count: watch::Sender<usize>,
     /// The node is about to close its port, which the polls need.
     pub(super) is_closing: AtomicBool,

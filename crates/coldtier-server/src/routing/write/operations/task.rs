@@ -23,13 +23,13 @@ use super::table::{
     OperationEvent, OperationKey, OperationResult, Waiter, create_limit_error, is_final,
     parse_header_version,
 };
-use super::token::{OperationToken, encode_result};
+use super::token::{OperationToken, create_running_status, encode_result};
 use crate::ClientConnection;
 use crate::api::NamespaceOperation::{Purge, RestoreFromBackup};
 use crate::api::{
     ApiError, BodyBudget, BodyReservation, CONTENDED_TIMEOUT, ErrorKind, FORWARDED_REQUEST_HEADERS,
     OPERATION_AGE_HEADER, RETRY_COUNT_HEADER, Route, UnpolledBody, WriteAttempt,
-    estimate_operation_start, forbid_retry,
+    estimate_operation_start, forbid_retry, wait_for_contention,
 };
 use crate::routing::forward::ResponseFormat;
 use crate::routing::write::owner_requests::{Challenge, ChallengeSender};
@@ -43,7 +43,9 @@ const POLL_TIMEOUT: Duration = Duration::from_secs(75);
 /// The same after a failed or closed poll, plus its `Retry-After`. The SDKs wait for up to 8 s.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(12);
 
-const CONTENTION_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// A poll of an SDK is answered after this time, before that timeout. An older attempt also outlasts a
+/// closed poll, since no restart of it might end within the next one.
+const LONG_ATTEMPT_DURATION: Duration = Duration::from_secs(45);
 
 /// Each 202 renews an SDK's retries, so an error after this many is final. They make five attempts.
 const RETRIED_DEPTH_MAX: u8 = 5;
@@ -92,17 +94,12 @@ impl IdleDeadlines {
     async fn wait_for_expiry(self, routing: &Routing, request: &NamespaceRequest) {
         let (runtime, budget) = (&routing.runtime, request.parts.extensions.get::<BodyBudget>());
         runtime.sleep_until(self.contended).await;
-        let mut had_waiters = false;
-        while runtime.now() < self.uncontended
-            && !routing.operations.is_closing.load(Ordering::Relaxed)
-        {
-            // A write that is refused at once also waits for a moment.
-            let has_waiters = budget.is_some_and(|budget| budget.0.has_waiters());
-            if std::mem::replace(&mut had_waiters, has_waiters) && has_waiters {
-                return;
-            }
-            runtime.sleep(CONTENTION_CHECK_INTERVAL).await;
-        }
+        let is_expired = || {
+            runtime.now() >= self.uncontended
+                || routing.operations.is_closing.load(Ordering::Relaxed)
+        };
+        wait_for_contention(runtime, budget.map(|budget| budget.0.clone()).as_slice(), is_expired)
+            .await;
     }
 }
 
@@ -123,6 +120,10 @@ pub(super) struct OperationTask {
     initial_version: u64,
     /// Set while this node has asked the client for a poll.
     unpolled_body: Option<UnpolledBody>,
+    /// Whether a closed poll has ended the last attempt.
+    was_poll_closed: bool,
+    /// Whether the operation has started on another node.
+    is_backup: bool,
 }
 
 /// The clients of a running attempt. At least one of the options is set.
@@ -189,6 +190,8 @@ impl OperationTask {
             outdated_poll,
             initial_version: 0,
             unpolled_body: None,
+            was_poll_closed: false,
+            is_backup: history == OperationHistory::Backup,
         };
         runtime.spawn(task.run().map(move |()| drop(permit)));
     }
@@ -228,6 +231,12 @@ impl OperationTask {
                 () = deadlines.wait_for_expiry(&self.routing, &self.request) => return None,
             };
             match event {
+                OperationEvent::Poll(waiter) if self.is_restart_futile(&waiter) => {
+                    let message = "the outcome of the write is unknown: its polls have timed out \
+                        before its attempts ended; raise the client's timeout";
+                    let error = ApiError::new(ErrorKind::AmbiguousRetry, message);
+                    drop(waiter.reply.send(error.into_response()));
+                }
                 OperationEvent::Poll(waiter) => match self.run_attempt(waiter).boxed().await {
                     AttemptEnd::Finished(result) => return Some(result),
                     AttemptEnd::Interrupted(_) if self.history == OperationHistory::New => {
@@ -271,8 +280,12 @@ impl OperationTask {
         // They apply while the attempt has no waiter, which is from a 202 until its poll.
         let mut deadlines = IdleDeadlines::new(routing.runtime.now(), POLL_TIMEOUT);
         let (mut poll_permit, mut has_answered_challenge) = (None, false);
+        let long_at = routing.runtime.now() + LONG_ATTEMPT_DURATION;
+        let mut status_due_at = long_at;
+        self.was_poll_closed = false;
         let response = loop {
             let is_idle = clients.waiter.is_none();
+            let accepts_status = clients.waiter.as_ref().is_some_and(|w| self.accepts_status(w));
             tokio::select! {
                 biased;
                 result = &mut attempt => {
@@ -284,6 +297,7 @@ impl OperationTask {
                     OperationEvent::Poll(waiter) => {
                         clients.replace_waiter(Some(waiter));
                         self.unpolled_body = None;
+                        status_due_at = routing.runtime.now() + LONG_ATTEMPT_DURATION;
                     }
                     OperationEvent::Finish(result) if result.status().is_success() => {
                         clients.send_result(&result);
@@ -302,10 +316,20 @@ impl OperationTask {
                     clients.challenge = Some(self.create_token(challenge));
                 }
                 () = clients.wait_for_close() => {
+                    let now = routing.runtime.now();
+                    deadlines = IdleDeadlines::new(now, RETRY_TIMEOUT);
                     if self.history != OperationHistory::New {
                         self.history = OperationHistory::MayHaveApplied;
                     }
-                    return AttemptEnd::Interrupted(IdleDeadlines::new(routing.runtime.now(), RETRY_TIMEOUT));
+                    if !has_answered_challenge || now < long_at {
+                        self.was_poll_closed = true;
+                        return AttemptEnd::Interrupted(deadlines);
+                    }
+                    clients.replace_waiter(None);
+                }
+                () = async { routing.runtime.sleep_until(status_due_at).await }, if accepts_status => {
+                    drop(clients.replace_waiter(None).map(|w| w.reply.send(create_running_status())));
+                    deadlines = IdleDeadlines::new(routing.runtime.now(), POLL_TIMEOUT);
                 }
                 () = deadlines.wait_for_expiry(&routing, &self.request), if is_idle => {
                     self.history = OperationHistory::MayHaveApplied;
@@ -347,6 +371,24 @@ impl OperationTask {
             && !self.request.parts.headers.contains_key(RETRY_COUNT_HEADER)
     }
 
+    /// Reports whether `waiter` is an SDK that repeats its poll until the timeout of its call. After a
+    /// second 202, it has only that of one poll. A redirected one could return to the entry node.
+    fn accepts_status(&self, waiter: &Waiter) -> bool {
+        waiter.depth == 1
+            && match waiter.format {
+                ResponseFormat::Envelope => !self.may_ignore_challenges(waiter),
+                ResponseFormat::SingleEnvelope => !self.is_backup,
+                ResponseFormat::Plain => false,
+            }
+    }
+
+    /// Reports whether a further 202 would only renew the retries of an SDK whose polls time out.
+    fn is_restart_futile(&self, waiter: &Waiter) -> bool {
+        self.was_poll_closed
+            && waiter.format == ResponseFormat::Envelope
+            && waiter.depth > RETRIED_DEPTH_MAX
+    }
+
     /// Sends the pending challenge to the waiter, unless that answers it.
     fn relay_challenge(&mut self, clients: &mut AttemptClients) {
         let Some((&(token, _), waiter)) = clients.challenge.as_ref().zip(clients.waiter.as_ref())
@@ -373,7 +415,9 @@ impl OperationTask {
                 "this route applies only if each poll uses the Location of the latest 202";
             let response = match ignores_challenges {
                 true => ApiError::new(ErrorKind::AmbiguousRetry, message).into_response(),
-                false => token.create_challenge(waiter),
+                false => {
+                    token.create_challenge(waiter.format, waiter.depth, &waiter.location_prefix)
+                }
             };
             drop(clients.replace_waiter(None).map(|waiter| waiter.reply.send(response)));
             self.expect_poll(self.routing.runtime.now());
@@ -458,6 +502,7 @@ impl OperationTask {
             map_epoch: cluster.get_map().get_epoch(),
             format: ResponseFormat::Plain,
             depth: 0,
+            is_purge: self.request.is_operation(Purge),
         };
         (token, challenge.answered)
     }

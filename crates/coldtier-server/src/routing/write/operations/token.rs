@@ -8,7 +8,7 @@ use coldtier_cluster::{Incarnation, encode_message};
 use http::{HeaderMap, StatusCode, Uri, header};
 use serde::{Deserialize, Serialize};
 
-use super::table::{OperationResult, Waiter, is_final};
+use super::table::{OperationResult, is_final};
 use crate::api::{
     ASYNC_PREFERENCE, ApiError, ErrorKind, NamespaceOperation, SDK_LANGUAGE_HEADER, WrappedStatus,
     has_preference, parse_retry_count,
@@ -45,6 +45,9 @@ pub(super) struct OperationToken {
     pub(super) format: ResponseFormat,
     /// The 202 responses that the client has followed, including the one with this token.
     pub(super) depth: u8,
+    /// A byte after the other fields, which the tokens of release 0.4.0 lack.
+    #[serde(skip)]
+    pub(super) is_purge: bool,
 }
 
 /// Returns `None` unless the client will poll after a 202.
@@ -98,18 +101,26 @@ fn get_last_segment(uri: &Uri) -> &str {
 impl OperationToken {
     pub(super) fn decode(uri: &Uri) -> Result<Self, ApiError> {
         let bytes = URL_SAFE_NO_PAD.decode(get_last_segment(uri)).ok();
-        bytes.and_then(|bytes| postcard::from_bytes(&bytes).ok()).ok_or_else(|| {
+        let decode = |bytes: Vec<u8>| {
+            let (token, rest) = postcard::take_from_bytes(&bytes).ok()?;
+            Some(Self { is_purge: rest.first() == Some(&1), ..token })
+        };
+        bytes.and_then(decode).ok_or_else(|| {
             let message = "the operation token is malformed; poll the Location of a 202 response";
             ApiError::new(ErrorKind::InvalidRequest, message)
         })
     }
 
-    /// Returns the challenge for `waiter`, whose next request must have this token.
-    pub(super) fn create_challenge(self, waiter: &Waiter) -> Response {
-        let Waiter { format, depth, ref location_prefix, .. } = *waiter;
+    /// Returns the challenge for a client with `format` and `depth`, whose next request must have this token.
+    pub(super) fn create_challenge(
+        self,
+        format: ResponseFormat,
+        depth: u8,
+        location_prefix: &str,
+    ) -> Response {
         let is_redirect = format == ResponseFormat::SingleEnvelope && depth > 0;
         let token = Self { format, depth: depth.saturating_add((!is_redirect).into()), ..self };
-        let token = URL_SAFE_NO_PAD.encode(encode_message(&token));
+        let token = URL_SAFE_NO_PAD.encode(encode_message(&(token, token.is_purge)));
         let location = format!("{location_prefix}{token}");
         if is_redirect {
             // With the body `running`, a client that follows no redirect would poll forever.
@@ -123,6 +134,12 @@ impl OperationToken {
         let body = axum::Json(serde_json::json!({"status": "running", "token": token}));
         (StatusCode::ACCEPTED, headers, body).into_response()
     }
+}
+
+/// Returns the response after which an SDK repeats its poll, without using up a retry.
+pub(super) fn create_running_status() -> Response {
+    let body = axum::Json(serde_json::json!({"status": "running"}));
+    ([(header::CACHE_CONTROL, "no-store")], body).into_response()
 }
 
 /// Reports whether the poll with `headers` is from the Java SDK, which reads an error only from an

@@ -141,6 +141,28 @@ async fn abandoned_bodies_fail_no_call_of_their_key() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn unpolled_attempt_yields_the_memory_of_its_owner_and_still_applies() {
+    // Nodes 1 and 2 forward their writes, so they hold no contended memory.
+    for (entry_index, is_compressed) in [(0, true), (1, true), (1, false)] {
+        let load = Load { body_bytes: 90 << 20, is_compressed, ..BULK_LOAD };
+        let fixture = &Fixture::start().await;
+        let path = format!("/v2/namespaces/{}", fixture.namespace);
+        let create_request = |id| {
+            let encoding = if is_compressed { "gzip" } else { "identity" };
+            Request::post(&path).header("content-encoding", encoding).body(build_body(id, load))
+        };
+        let mut request = create_request(2).unwrap();
+        request.headers_mut().insert("prefer", "respond-async".parse().unwrap());
+        let response = fixture.send_request(entry_index, request).await.unwrap();
+        sleep(Duration::from_secs(5)).await;
+        let other = fixture.send_request(2, create_request(3).unwrap()).await.unwrap();
+        assert_eq!(other.status(), StatusCode::OK, "{entry_index}, {load:?}: {other:?}");
+        fixture.poll_result(2, &resolve_location(&path, &response)).await.unwrap();
+        assert_eq!(fixture.create_client(2).list_ids().await, [1, 2, 3]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn continuous_writes_displace_abandoned_bodies() {
     let (fixture, load) = (&Fixture::start().await, Load { body_bytes: 8 << 20, ..BULK_LOAD });
     let client = &PooledClient { fixture, load, connections: Semaphore::new(100) };
