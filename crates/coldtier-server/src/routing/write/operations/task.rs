@@ -203,6 +203,13 @@ impl OperationTask {
         let result = result.filter(|_| history != OperationHistory::New);
         routing.operations.remove_operation(&key, result.as_ref());
         drop((request, events));
+        // The other holders answer the polls that a closing node no longer awaits.
+        if result.is_none()
+            && history != OperationHistory::New
+            && routing.operations.is_closing.load(Ordering::Relaxed)
+        {
+            return;
+        }
         let result = result.filter(|result| result.body().len() <= SHARED_RESULT_BYTES_MAX);
         let (map, deadline) = (routing.cluster.get_map(), routing.runtime.now() + FINISH_TIMEOUT);
         let version = result.as_ref().and_then(parse_header_version);

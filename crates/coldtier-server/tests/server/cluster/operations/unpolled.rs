@@ -46,3 +46,18 @@ async fn write_gets_no_challenge_unless_a_second_node_holds_its_body() {
         assert_eq!(response.status(), StatusCode::TOO_MANY_REQUESTS, "{namespace}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn second_holder_answers_a_late_poll_after_a_shutdown_of_the_entry_node() {
+    for entry_index in [0, 1] {
+        let mut fixture = Fixture::start().await;
+        let path = fixture.start_write(entry_index, build_increment()).await;
+        let node = fixture.cluster.get_node(entry_index);
+        node.drain().await;
+        node.close_operations().await;
+        sleep(Duration::from_secs(12)).await;
+        node.leave().await;
+        fixture.cluster.kill_node(entry_index);
+        assert_eq!(fixture.poll_result(2, &path).await.unwrap()["rows_patched"], 1);
+    }
+}
