@@ -47,7 +47,6 @@ TIMED_SCRIPTS = [
     "whole_scan_exceeds_latency_limits.py --subqueries",
     "minio_paused_upload_blocks_failover.py",
     "memory_bound_has_exceptions.py --short-elements",
-    "memory_bound_has_exceptions.py --long-ids",
 ]
 FIXED_SCRIPTS = [
     "overlay_query_fails_while_both_are_written.py --profile=s3",
@@ -122,6 +121,7 @@ FIXED_SCRIPTS = [
     "patch_survives_hanging_scratch_disk.py --partial",
     "memory_bound_has_exceptions.py --failed-scratch-disk",
     "memory_bound_has_exceptions.py --many-rows",
+    "memory_bound_has_exceptions.py --long-ids",
     "memory_bound_has_exceptions.py --many-deletes",
     "memory_bound_has_exceptions.py --many-patches",
     "memory_bound_has_exceptions.py --concurrent-rows",
