@@ -276,6 +276,33 @@ async fn usage_sums_the_billing_of_a_prefix_and_survives_failures() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn usage_omits_the_repeats_of_a_key() {
+    let tenants = Tenants::start().await;
+    let copy = json!({"copy_from_namespace": "acme-0"});
+    let writes = [
+        ("acme-0", json!({"upsert_rows": [{"id": 1, "text": "text"}]})),
+        ("acme-1", copy.clone()),
+        ("acme-2/async", copy),
+    ];
+    let send_writes = async || {
+        for (path, body) in &writes {
+            let request = Request::post(format!("/v2/namespaces/{path}"));
+            let request =
+                request.header("authorization", "Bearer acme").header("idempotency-key", "1");
+            let request = request.body(body.to_string().into()).unwrap();
+            let (status, body) = tenants.cluster.create_client(0, "").send_request(request).await;
+            assert!(status.is_success(), "{path}: {body}");
+        }
+        tenants.read_usage(0, "acme").await
+    };
+    let (first, second) = (send_writes().await, send_writes().await);
+    assert_eq!(first["write_count"], 3);
+    for field in ["write_count", "written_bytes"] {
+        assert_eq!(second[field], first[field], "{field}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn usage_follows_a_namespace_whose_row_has_the_sequence_of_another_store() {
     let tenants = Tenants::start().await;
     let write_row = async |id: u64| {
