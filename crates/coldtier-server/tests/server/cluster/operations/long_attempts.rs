@@ -53,7 +53,9 @@ async fn poll_of_an_sdk_is_answered_within_its_timeout() {
 #[tokio::test(start_paused = true)]
 async fn long_attempt_outlasts_a_closed_poll_until_its_repeat_is_due() {
     for entry_index in [0, 1] {
-        for (delay_seconds, expected) in [(8, StatusCode::OK), (12, StatusCode::ACCEPTED)] {
+        for (delay_seconds, expected) in
+            [(8, StatusCode::OK), (12, StatusCode::SERVICE_UNAVAILABLE)]
+        {
             let fixture = Fixture::start().await;
             let path = fixture.start_slow_purge(entry_index, false).await;
             fixture.close_poll(entry_index, &path, 45).await;
