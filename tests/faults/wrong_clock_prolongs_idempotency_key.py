@@ -4,8 +4,8 @@ A client writes A, B and, 11 minutes later, A again with A's key. For the first 
 that a proxy gives the store are 11 minutes behind, which stands for the time that passes.
 Trigger: the store's clock leads the node's by 14 minutes at the first two writes, and is then corrected. With `--brief-step`
 it is right at all three, but lags by 5 minutes for 3 s before the third. The control has no wrong clock.
-With `--short-lead` it leads by 9 minutes. That is a known issue: the next process sees the same as 2 minutes after the writes
-of a node that lagged by 9 minutes, when the third write is a repeat.
+With `--short-lead` it leads by 9 minutes. That is a known issue: the next process sees the same as 2 minutes after the
+writes of a node that lagged by 9 minutes, when the third write is a repeat.
 """
 
 import subprocess
