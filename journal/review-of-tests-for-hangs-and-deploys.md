@@ -45,3 +45,18 @@ A model that wrote none of the changes compared `8bb5cdea` with `aab95011`, by r
 ## Since the review
 
 The overlay script repeats only its initial load again, and the held replica's read only an error. The other weaker checks remain.
+
+A second model, which wrote none of the reviewed changes, then restored those. It has not been reviewed itself.
+
+| Check | Now |
+|---|---|
+| The two scripts of `bebbc2b1` | As strict as at `aab95011` in their verdicts. The overlay's concurrent writes have one attempt. The replica's read is repeated only after an error, and the first answer must have 120 rows. Its set-up writes are still repeated |
+| The purge after a rollback, in both versions, and the loss of a segment before any copy | `backup/first_copies.rs` has the original steps, and all three pass |
+| The histories' workloads | Tokens, affected ids and restores have their own generators. Queries with a token, and restores, are added to the others |
+| The history's token | A failed creation fails the run, unless it starts on an earlier release. So does any failed client process, which was only printed |
+| Timeout of open issues' scripts | 240 s for the deterministic ones, which took 1 to 23 s |
+| `test_overload_recovery.py` | An exit status of 1 without a verdict is neither repeated nor excused |
+| `pin_survives_deploy.py` | A wrong row fails the suite, also with `--format-4` |
+| Four `recall_is_low_*` scripts | **Left** out of CI |
+
+After these changes, a history of 202,824 calls and a query record of 5,275 queries hold. The checker detected all ten falsifications of ids, overlays, tokens and restores, ten times each.

@@ -4,6 +4,7 @@ mod clock;
 mod damaged_namespaces;
 mod damaged_segments;
 mod encrypted_namespaces;
+mod first_copies;
 mod known_issues;
 mod loss_sequences;
 mod lost_commits;
