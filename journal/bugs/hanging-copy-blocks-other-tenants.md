@@ -8,6 +8,6 @@
 
 **Cost.** Other tenants still wait up to 9 s when a read begins to hang. Below 1 MB/s a healthy read is overdue too, so concurrent copies of several tenants can each have one in flight.
 
-**Open.** A copy within the store still fails with a 503 while the reads that verify another copy hang, as it did before the window (`stalled_copy_fails_other_copies.py`). The cause is not traced.
+A copy within the store [also needed the bulk window](hanging-verification-fills-bulk-window.md).
 
 **Test.** `hanging_reads_of_one_tenant_do_not_block_the_transfers_of_another`.

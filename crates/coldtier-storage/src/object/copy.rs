@@ -237,9 +237,10 @@ impl<'a> Member<'a> {
         let verify_range = |range: Range<u64>| async move {
             let (scheduler, key) = (storage.get_scheduler(), &self.stored_key);
             let permit = window.acquire_permit(key, get_length(&range), context).await?;
-            let _permits = scheduler.reserve_bulk_read(key, get_length(&range), context).await;
+            let reservation = scheduler.reserve_bulk_read(key, get_length(&range), context).await;
             let extents = &self.list_extents(range);
-            Ok(permit.run_read(read_extents(storage, codec, extents, context)).await?.1)
+            let read = read_extents(storage, codec, extents, context);
+            Ok(permit.run_reserved_read(reservation, read).await?.1)
         };
         let ranges = split_at_multiples(0..self.stored_length, VERIFICATION_READ_LENGTH);
         let reads = stream::iter(ranges).map(verify_range).buffer_unordered(CONCURRENT_PARTS_MAX);

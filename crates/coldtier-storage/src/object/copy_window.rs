@@ -143,6 +143,25 @@ impl ReadPermit {
         self.length.max(WEIGHT_BYTES_MIN)
     }
 
+    /// Like [`Self::run_read`]. It keeps the `reservation` in another window until `read` is overdue.
+    pub(super) async fn run_reserved_read<T>(
+        self,
+        reservation: impl Send,
+        read: impl Future<Output = Result<T, StorageError>>,
+    ) -> Result<T, StorageError> {
+        let runtime = self.window.runtime.clone();
+        let release_reservation = async {
+            runtime.sleep(OVERDUE_AGE).await;
+            drop(reservation);
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            result = self.run_read(read) => result,
+            never = release_reservation => never,
+        }
+    }
+
     /// Runs `read`, and adapts the window to its duration.
     pub(super) async fn run_read<T>(
         self,
