@@ -227,14 +227,17 @@ impl<'a> BackupImport<'a> {
                 continue;
             }
             let is_newest = Some(point) == newest;
+            // A tenant gives up the snapshots of a key that it has replaced, but not those of its last one.
+            let has_last_key = point.reason == RestorePointReason::NamespaceDeletion;
+            let is_recreated = has_last_key && copy.head.contents.is_some();
             let contents = async {
                 let stored = match is_newest {
                     true => copy.clone(),
                     false => read_record(self.backup, self.source, &point, &self.context).await?,
                 };
                 match stored.clone().unseal(&self.lifecycle.key_ring).await {
-                    // The revocation may end, and later writes need the backup meanwhile.
-                    Err(KeyError::Refused(_)) if is_required || is_lost => {
+                    // The revocation may end, and later writes need the backup or a repair meanwhile.
+                    Err(KeyError::Refused(_)) if is_required || is_lost || is_recreated => {
                         self.copy_sealed_contents(&stored.head).await
                     }
                     result => {
@@ -250,8 +253,6 @@ impl<'a> BackupImport<'a> {
                     }
                 }
             };
-            // A tenant gives up the snapshots of a key that it has replaced, but not those of its last one.
-            let has_last_key = point.reason == RestorePointReason::NamespaceDeletion;
             let contents = match contents.await {
                 Err(error @ EngineError::Key(_)) if has_last_key => return Err(error),
                 Err(error) if is_unreadable(&error) && !(is_lost && is_newest) => {

@@ -173,6 +173,30 @@ async fn backup_continues_past_a_diverged_copy_whose_key_is_revoked() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn repair_of_a_recreated_namespace_keeps_the_deletion_whose_key_is_revoked() {
+    let (mut fixture, key_service) = start_with_keys().await;
+    fixture.config.restore_point_retention = Duration::from_hours(24);
+    fixture.fail_over().await;
+    write_encrypted_rows(&fixture.node, "a", create_upsert(0..3000)).await;
+    let version = fixture.node.delete_namespace().await.unwrap().snapshot_version - 1;
+    write_encrypted_rows(&fixture.node, "b", create_upsert(7000..7001)).await;
+    fixture.wait_for_backup().await;
+    *key_service.revoked_name.lock() = "a";
+    flip_bit(&fixture.node.store, &keys::get_head_key("repository"));
+    fixture.fail_over().await;
+    let (node, selector) = (&fixture.node, SnapshotSelector::Version(version));
+    fixture.restore_from_backup(node, node).await.unwrap();
+    node.assert_ids(7000..7001).await;
+    sweep_and_collect(&[node]).await;
+    let result = node.query_earlier_ids(selector).await;
+    assert!(matches!(result, Err(EngineError::Key(KeyError::Refused(_)))), "{result:?}");
+    *key_service.revoked_name.lock() = "";
+    sleep_seconds(2).await;
+    assert_eq!(node.query_earlier_ids(selector).await.unwrap(), Vec::from_iter(0..3000));
+    assert_eq!(fixture.verify_store(true, false).await, []);
+}
+
+#[tokio::test(start_paused = true)]
 async fn temporary_errors_of_the_key_service_fail_no_request() {
     let (mut fixture, key_service) = start_with_keys().await;
     key_service.failure_count.store(2, Ordering::Relaxed);
