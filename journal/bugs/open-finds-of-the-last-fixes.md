@@ -1,6 +1,6 @@
-# Open bugs beside the fixes of backups and of large packets
+# Bugs beside the fixes of backups and of large packets
 
-All were **found by** the independent test of the last fixes, and no fix has been tried. Each script is an expected failure in `tests/faults`.
+All were **found by** the independent test of the last fixes. Those of backups are now fixed by [one rule](../decisions-on-losses.md) and by [a search for missing heads](new-owner-omits-missing-head.md), and those of large packets for [joins](join-fails-while-large-packets-are-lost.md) and [short timeouts](short-timeout-hides-loss-of-large-packets.md).
 
 | Bug | Cause, from reading | Script |
 |---|---|---|

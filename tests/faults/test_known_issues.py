@@ -27,7 +27,7 @@ DETERMINISTIC_SCRIPTS: list[str] = [
 ]
 # The triggers of these depend on timing, so a pass does not fail the suite. A failed set-up does: see setup_steps.py.
 TIMED_SCRIPTS = [
-    "stalled_copy_fails_other_copies.py",
+    "cold_query_waits_for_lost_region.py",
     "revocation_leaves_plaintext_in_memory.py",
     "held_replica_misses_writes_after_rollback.py",
     "bucket_faults_block_writes.py",
@@ -89,10 +89,12 @@ FIXED_SCRIPTS = [
     "prefix_restore_times_out_on_shared_link.py",
     "backup_restore_on_slow_link_never_ends.py",
     "kms_timeout_is_reported_as_revocation.py",
+    "revoked_key_of_deleted_namespace_blocks_repair.py",
     "pin_outlasts_revocation_after_rotation.py",
     "promotion_keeps_usage_of_absent_namespace.py",
     "sweep_calls_kms_for_idle_namespaces.py",
     "copy_on_slow_link_fails_queries.py",
+    "stalled_copy_fails_other_copies.py",
     "outage_of_next_bucket_blocks_backup_restore.py",
     "async_copy_polled_as_vendor_documents_never_finishes.py",
     "former_owner_expires_pin.py",

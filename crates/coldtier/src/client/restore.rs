@@ -3,6 +3,7 @@
 use std::io::{self, Write};
 
 use anyhow::{Context, Result, bail, ensure};
+use coldtier_engine::BackupStatus;
 use coldtier_index::model::format_datetime;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use reqwest::StatusCode;
@@ -89,6 +90,13 @@ fn print_completeness(complete_until: Option<&str>, failures: &[(&str, &str)]) -
     };
     if let Some(names) = join_damaged_names(failures) {
         text += &format!(", and so may earlier ones of {names}, which the store has damaged");
+    }
+    // The store may also have lost commits of these that were not copied yet.
+    let losses =
+        failures.iter().filter(|(_, error)| error.ends_with(BackupStatus::CONTINUATION_SUFFIX));
+    let names = Vec::from_iter(losses.map(|(name, _)| *name));
+    if !names.is_empty() {
+        text += &format!("; the store has lost commits of {}", names.join(", "));
     }
     Ok(writeln!(io::stdout(), "The backup {text}")?)
 }

@@ -134,7 +134,15 @@ impl Model {
     }
 
     async fn record_copied_head(&mut self) {
-        self.fixture.wait_for_backup().await;
+        // The reported time does not apply to a namespace that the status still names as damaged.
+        let is_damage = |(_, error): &(_, String)| error.ends_with(BackupStatus::DAMAGE_SUFFIX);
+        for attempt_index in 0.. {
+            assert!(attempt_index < 20, "{}: the damage is still named", self.description);
+            self.fixture.wait_for_backup().await;
+            if !self.fixture.get_status().failures.iter().any(is_damage) {
+                break;
+            }
+        }
         let copied = self.history.get(self.copy_index).map(|copy| copy.ancestors.clone());
         self.record_head().await;
         self.copy_index = self.history.len() - 1;
@@ -278,7 +286,8 @@ impl Model {
         let points = list.map(|list| list.restore_points).unwrap_or_default();
         for point in points.iter().filter(|p| p.reason == RestorePointReason::LostCommits) {
             let selector = SnapshotSelector::Version(point.snapshot_version);
-            snapshots.insert(promoted.query_earlier_ids(selector).await.unwrap());
+            // A rollback can bring back the entry of a loss that was decided and purged.
+            snapshots.extend(promoted.query_earlier_ids(selector).await.ok());
         }
         let erased = Vec::from_iter(self.undecided.difference(&snapshots));
         assert!(erased.is_empty(), "{}: {erased:?} are erased", self.description);
