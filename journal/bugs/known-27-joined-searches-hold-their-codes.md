@@ -15,7 +15,7 @@ After each round they check whether it has read their bytes. The search of a sca
 
 **Test.** `joined_searches_hold_at_most_one_batch_of_codes`.
 
-## Still open: the rows of unrelated vectors
+## The rows of unrelated vectors
 
 The independent test of that fix found that 16 cold searches for vectors unrelated to 200,000 rows take 778 to 794 MiB, against a bound of 576. Release 0.4.0 exceeds the bound too.
 
@@ -24,6 +24,26 @@ The independent test of that fix found that 16 cold searches for vectors unrelat
 | Counting 16 KiB pages instead of bytes toward a round | 590 to 654 |
 | Counting the gaps of up to 100 KB that the planner reads, in a round and in a batch of candidates | 669 to 696 |
 
-Neither was kept. A further suspect is `read_selections`: unlike `read_ranges`, it keeps its cached blocks while it waits for a later round.
+Neither was kept.
 
-**Test.** The expected failure `joined_unrelated_searches_exceed_memory_bound.py`.
+**Cause.** A GET includes the gaps between scattered rows, and a row was a slice of a cached block of 258 KB. So it held that block after its eviction, for as long as the plan kept the row: about ten times the reserved bytes.
+Both attempts bounded one round, but a plan keeps the ranges of several. Also, `read_selections` kept its cached blocks while it waited for a later round.
+
+**Fix.** In a round of at least 128 separate ranges, the needed pages of a block are copied as its GET ends, unless they are half of it. A selection that waits holds no block.
+
+| Build | Peaks in MiB |
+|---|---|
+| Before | 790 |
+| With the copies | 571 |
+| With both: 11 requests | 483 to 569 |
+| With both, on 400,000 rows: 3 requests | 516 to 548 |
+
+The later three rows are of a debug build. The bytes and rounds are about the same as before: 1.4 GB in 9 rounds.
+
+**Cost.** Such a round copies at most its needed bytes once.
+
+**What remains.** The gaps of the GETs in flight have no reservation, and only the node's limit of 256 MiB bounds them. So the margin is as low as 7 MiB, and a run may still exceed the bound.
+A window of 96 MB of gaps for each round would widen it, but gives a single such query a further round trip on a fast link. It was not built.
+
+**Tests.** `results_of_a_scattered_round_do_not_hold_its_gaps` and `selections_that_wait_for_a_later_round_retain_no_cached_block`.
+`joined_unrelated_searches_exceed_memory_bound.py` has passed in every run since, and remains a timing-dependent expected failure because of that margin.

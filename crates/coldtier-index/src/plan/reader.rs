@@ -468,11 +468,18 @@ impl SegmentReader<'_> {
             Vec::from_iter(missing.map(|(selection, _)| selection.clone()))
         };
         let list_ranges = |some: &[BlockSelection]| some.iter().map(|s| s.range.clone()).collect();
-        let missing = list_missing(&results);
-        if let DataLocation::Object(name) = *self.location
+        while let DataLocation::Object(name) = *self.location
+            && let missing = list_missing(&results)
             && !missing.is_empty()
-            && let (round_index, true) = self.add_to_round(name, list_ranges(&missing))
         {
+            let (round_index, is_admitted) = self.add_to_round(name, list_ranges(&missing));
+            if !is_admitted {
+                // As in `complete_ranges`, a read holds no block while it waits for a later round.
+                results.clear();
+                self.reader.wait_until(|state| state.supplied_round_count > round_index).await;
+                results = self.get_cached_ranges(&ranges);
+                continue;
+            }
             self.reader.state.lock().next_selections.entry(name).or_default().extend(missing);
             self.reader.wait_until(|state| state.supplied_round_count > round_index).await;
             let compacted_blocks = &mut self.reader.state.lock().compacted_blocks;
@@ -480,6 +487,7 @@ impl SegmentReader<'_> {
                 let key = (name, selection.range.start, selection.row_bits);
                 *result = result.take().or_else(|| compacted_blocks.remove(&key));
             }
+            break;
         }
         let byte_count: usize = results.iter().flatten().map(Bytes::len).sum();
         self.reader.charge_work(byte_count / READ_BYTES_PER_NANOSECOND).await;

@@ -137,6 +137,27 @@ fn a_read_that_waits_for_a_later_round_retains_no_bytes() {
 }
 
 #[test]
+fn selections_that_wait_for_a_later_round_retain_no_cached_block() {
+    let length = COUNTED_READ_BYTES_MAX;
+    let block = Bytes::from(vec![0; length as usize]);
+    let plan = Plan::new(Arc::new(EmptyCache), |reader| async move {
+        let location = LOCATION;
+        let segment = reader.open_segment(&location);
+        segment.read_range(0..1).await?;
+        let read_selections = |index: u64| async move {
+            let selections = [0..1, index * length..(index + 1) * length]
+                .map(|range| BlockSelection { range, row_count: 1, row_bits: 1 });
+            segment.read_selections(&selections).await.map(drop)
+        };
+        try_join_all((1..=6).map(read_selections)).await
+    });
+    let rounds =
+        plan.run_synchronously(|_, range| block.slice(..(range.end - range.start) as usize)).1;
+    // The last round reads the first block again.
+    assert_eq!(Vec::from_iter(rounds.iter().flat_map(Round::values).map(Vec::len)), [1, 2, 2, 3]);
+}
+
+#[test]
 fn one_read_does_not_fill_a_round() {
     let block = Bytes::from(vec![0; ROUND_BYTES_MAX as usize]);
     let plan = Plan::new(Arc::new(EmptyCache), |reader| async move {

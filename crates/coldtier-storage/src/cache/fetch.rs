@@ -25,6 +25,8 @@ use crate::{BackendError, RequestClass, RequestContext, StorageError};
 
 /// Queries that wait for one range of this length share the cache's contiguous copy of it.
 const SHARED_COPY_LENGTH_MIN: u64 = 256 << 10;
+/// The blocks of fewer ranges have at most 32 MB of gaps, which is not worth a copy.
+const SCATTERED_RANGE_COUNT_MIN: usize = 128;
 /// After this time the store is faster than a stalled disk.
 const DISK_READ_TIMEOUT: Duration = Duration::from_millis(250);
 /// The typical bytes of a round of long reads.
@@ -321,15 +323,34 @@ impl CachedObject {
     }
 }
 
-/// Returns the blocks of `read` that overlap `ranges`, which are sorted and disjoint. Holding whole
-/// chunks until a round ends would pin memory outside the cache's bound.
+/// Returns blocks with the parts of `read` that are in `ranges`, which are sorted and disjoint. Holding the
+/// gaps between them would pin memory outside the cache's bound and the caller's reservation.
 async fn wait_for_blocks(
     read: SharedRead,
     ranges: &[Range<u64>],
 ) -> Result<Vec<Block>, StorageError> {
     let mut blocks = read.await?;
     blocks.retain(|block| overlaps_any(ranges, &block.get_range()));
-    Ok(blocks)
+    if ranges.len() < SCATTERED_RANGE_COUNT_MIN {
+        return Ok(blocks);
+    }
+    Ok(blocks.into_iter().flat_map(|block| remove_gaps(block, ranges)).collect())
+}
+
+/// Returns copies of the parts of `block` in the sorted and disjoint `ranges`, unless those are most of it.
+fn remove_gaps(block: Block, ranges: &[Range<u64>]) -> Vec<Block> {
+    let Range { start, end } = block.get_range();
+    let later = &ranges[ranges.partition_point(|range| range.end <= start)..];
+    let overlapping = later.iter().take_while(|range| range.start < end);
+    let parts = Vec::from_iter(overlapping.map(|r| r.start.max(start)..r.end.min(end)));
+    if 2 * sum_lengths(&parts) >= end - start {
+        return vec![block];
+    }
+    let copy = |part: &Range<u64>| Block {
+        start: part.start,
+        bytes: Bytes::copy_from_slice(&block.slice(part)),
+    };
+    parts.iter().map(copy).collect()
 }
 
 fn index_blocks(blocks: Vec<Block>) -> ExtentMap<Block> {

@@ -65,6 +65,28 @@ async fn round_merges_near_ranges_and_splits_long_ones() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn results_of_a_scattered_round_do_not_hold_its_gaps() {
+    let fixture = Fixture::new(20 * MIB).await;
+    let context = fixture.client.create_context(RequestClass::Foreground);
+    for (count, length, is_copied) in [(200, 8000, true), (100, 8000, false), (200, 70_000, false)]
+    {
+        let ranges =
+            Vec::from_iter((0..count).map(|index| index * 90_000..index * 90_000 + length));
+        let object = fixture.open_uncached();
+        let results = object.fetch_ranges(&ranges, &context).await.unwrap();
+        assert!(results.iter().cloned().eq(ranges.iter().map(|r| fixture.slice_contents(r))));
+        // A slice of a cached block holds that block after its eviction.
+        let cached = object.get_ranges(&ranges).into_iter().flatten();
+        let slices = results.iter().zip(cached).filter(|(a, b)| a.as_ptr() == b.as_ptr());
+        assert_eq!(
+            2 * slices.count() < ranges.len(),
+            is_copied,
+            "{count} ranges of {length} bytes"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn only_a_saturated_partition_gets_fewer_requests() {
     let fixture = Fixture::new(16 * MIB).await;
     let ranges: Vec<_> = (0..16).map(|index| index * MIB..index * MIB + 100).collect();
