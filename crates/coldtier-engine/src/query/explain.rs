@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
-use coldtier_index::model::QueryRequest;
-use coldtier_index::plan::{EmptyCache, Plan, Round};
+use coldtier_index::model::{Query, QueryRequest, Ranking, RowQuery};
+use coldtier_index::plan::{DataLocation, EmptyCache, Plan, Round};
 use coldtier_index::query;
+use coldtier_index::segment::{LiveSegment, RootLocation, Snapshot};
 use coldtier_runtime::BlockingClass;
 
 use super::QueryService;
@@ -62,21 +63,54 @@ impl QueryService {
             ),
             format!("round 1: head, {} bytes", stored.encoded_length),
         ];
+        let mut round_number = 1;
+        if stored.head.log.get_deletion_object().is_some() {
+            round_number += 1;
+            lines.push(format!("round {round_number}: older deletions"));
+        }
         let snapshot = contents.create_snapshot();
+        let roots = list_root_reads(&snapshot, &request);
+        if !roots.is_empty() {
+            round_number += 1;
+            lines.extend(describe_round(round_number, &roots));
+        }
         let plan = Plan::new(Arc::new(EmptyCache), |reader| async move {
             query::execute_query(&snapshot, &reader, &request).await
         });
         let context = self.head_cache.create_query_context(name);
-        let mut round_number = 1;
         self.segment_reader
             .create_executor(name, &contents.segments, &context, Some(BlockingClass::Foreground))
             .drive_plan(plan, |round| {
-                round_number += 1;
-                lines.extend(describe_round(round_number, round));
+                let round = subtract_round(round.clone(), &roots);
+                round_number += usize::from(!round.is_empty());
+                lines.extend(describe_round(round_number, &round));
             })
             .await?;
         Ok(lines.join("\n"))
     }
+}
+
+/// Returns the roots that are not in the head, and the vector directories that `request` reads with them.
+fn list_root_reads(snapshot: &Snapshot, request: &QueryRequest) -> Round {
+    let has_search = request.queries.iter().any(|query| {
+        matches!(query, Query::Rows(RowQuery { ranking: Ranking::ApproximateNearest(_), .. }))
+    });
+    let list_reads = |LiveSegment { segment, .. }: &LiveSegment| {
+        let DataLocation::Object(name) = *segment.get_location() else { return None };
+        let RootLocation { root, directories } = segment.get_root_location()?;
+        let directories = directories.iter().filter(|_| has_search);
+        Some((name, directories.chain([root]).cloned().collect()))
+    };
+    snapshot.segments.iter().filter_map(list_reads).collect()
+}
+
+/// Returns the ranges of `round` that `earlier` has not read.
+fn subtract_round(mut round: Round, earlier: &Round) -> Round {
+    round.retain(|name, ranges| {
+        ranges.retain(|range| earlier.get(name).is_none_or(|earlier| !earlier.contains(range)));
+        !ranges.is_empty()
+    });
+    round
 }
 
 fn describe_round(round_number: usize, round: &Round) -> impl Iterator<Item = String> {

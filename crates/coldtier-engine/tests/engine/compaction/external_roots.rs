@@ -2,7 +2,7 @@
 
 use coldtier_engine::{CloneMode, Consistency, EngineConfig};
 use coldtier_index::format::FormatVersion;
-use coldtier_index::model::{Ranking, VectorQuery};
+use coldtier_index::model::{Query, QueryRequest, Ranking, VectorQuery};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
@@ -45,6 +45,22 @@ async fn stub_replaces_the_root_and_costs_a_cold_query_at_most_one_round() {
     assert_eq!(rows, inline_rows);
     assert!(*round_count <= inline_rounds + 1, "{round_count} and {inline_rounds} rounds");
     assert!(*stub_bytes < 400 && *root_bytes > 2000, "{stub_bytes} and {root_bytes}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn explained_query_has_the_round_of_the_roots() {
+    let query = create_query(create_id_ranking(), None, &["text"]);
+    let request = QueryRequest { queries: vec![Query::Rows(query)], fusion: None };
+    let mut plans = Vec::new();
+    for inline_root_bytes_max in [u64::MAX, 0] {
+        let node = load_namespace(inline_root_bytes_max, FormatVersion::V4).await;
+        plans.push(node.engine.explain_query(&node.name, request.clone()).await.unwrap().0);
+    }
+    let count_rounds = |plan: &str| -> u32 {
+        let (round, _) = plan.lines().last().unwrap().split_once(':').unwrap();
+        round.strip_prefix("round ").unwrap().parse().unwrap()
+    };
+    assert_eq!(count_rounds(&plans[1]), count_rounds(&plans[0]) + 1, "{plans:?}");
 }
 
 #[tokio::test(start_paused = true)]
