@@ -45,7 +45,7 @@ A listing is the only request that reveals an unknown key, and a valid one that 
 
 | Omitted key | Why nothing else names it | Expected failure |
 |---|---|---|
-| The reference of a branch of 0.2.0, before a sweep or collection has indexed it | 0.2.0 stores it nowhere else. The branch's head names the source, but only a listing finds that head | `unlisted_branch_of_an_earlier_release_keeps_its_rows` |
+| The reference of a branch of 0.2.0, before a sweep or collection has indexed it | 0.2.0 stores it nowhere else. The branch's head names the source, but only a listing finds that head | `branch_of_format_version_2_that_listings_omit_keeps_its_segment` |
 | The segment of a write whose node died before its commit | Only that node knew the name. A record before each upload would need a listing too, or a swap for every large write | `incomplete_listing_hides_objects.py --purge` |
 | A listing marker | An index of all names would serialize the creations of a shard on one object, and would lack the names of 0.2.0 | `incomplete_listing_hides_objects.py` |
 

@@ -11,7 +11,7 @@ change of the head or the peer protocol. Earlier segments get one when a merge r
 
 **Cost.** A format change.
 
-**Tests.** `page_of_another_segment_is_an_error`, and as an expected failure `page_of_another_segment_of_format_version_2_is_an_error`.
+**Tests.** `page_of_another_segment_is_an_error`, and as an expected failure `page_of_another_segment_is_an_error_before_the_upgrade_of_the_store`.
 
 **Earlier segments.** No reader can detect it in their stored bytes. A page's checksum covers only its data and offset, the root has no hash of the data,
 and the head has no ETag of the object. So two segments with equal roots, which the test builds, accept exactly the same objects. A hash that is computed

@@ -151,6 +151,30 @@ def test_recall_holds_before_and_after_the_recalibration(cluster: Cluster, forma
         assert_selective_search(cluster.start_nodes(1, binary=earlier_binary)[0])
 
 
+def test_search_is_selective_before_the_recalibration(request: pytest.FixtureRequest, cluster: Cluster) -> None:  # noqa: F811
+    (rows, query_classes), metric = generate_two_topic_data(), METRICS[0]
+    (earlier_node,) = cluster.start_nodes(1, binary=os.environ["COLDTIER_VERSION_4_BINARY"])
+    load_rows(earlier_node, metric, rows)
+    version = read_settled_version(earlier_node, metric)
+
+    def measure_scanned_share(node: Server, path: str) -> float:
+        queries, code_count = query_classes["typical"], 0
+        for query in queries:
+            body = {"rank_by": ["vector", "ANN", query.tolist()], "top_k": 10}
+            status, response = node.send_request("POST", f"/v2/namespaces/{metric}/{path}", body)
+            assert status == 200 and response["snapshot_version"] == version, response
+            code_count += response["performance"]["scanned_code_count"]
+        return code_count / (ROW_COUNT * len(queries))
+
+    assert measure_scanned_share(earlier_node, "query") < 0.2
+    earlier_node.stop_process(signal.SIGTERM)
+    (node,) = cluster.start_nodes(1)
+    assert node.send_request("POST", f"/v2/namespaces/{metric}/pin_snapshot")[1]["snapshot_version"] == version
+    scanned_share = measure_scanned_share(node, f"query_snapshot?snapshot_version={version}")
+    request.applymarker(pytest.mark.xfail(reason=f"without cosine bounds it scans {scanned_share:.2f} of the codes", strict=True))
+    assert scanned_share < 0.2
+
+
 def test_pages_of_one_version_repeat_no_row_across_the_upgrade(
     request: pytest.FixtureRequest,
     cluster: Cluster,  # noqa: F811

@@ -98,6 +98,15 @@ fn filters_with_many_matches_read_few_codes() {
     assert_eq!(failure_count, 0, "{failure_count} filters read over 0.4 of the codes: {shares:?}");
 }
 
+/// A known issue: only the attributes of an ordered copy have counts in the root.
+#[test]
+#[should_panic(expected = "the filter reads a share of")]
+fn filter_on_an_attribute_without_a_copy_reads_few_codes() {
+    let filter = create_filter("weight", Predicate::Compare(Comparison::Lt, Value::Float(15e3)));
+    let share = assert_filtered_reads(&create_namespace(3), &filter, f64::INFINITY);
+    assert!(share <= 0.4, "the filter reads a share of {share} of the codes");
+}
+
 #[test]
 fn filters_on_ordering_attributes_read_few_codes_in_one_round() {
     use Comparison::*;

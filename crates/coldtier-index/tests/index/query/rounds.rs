@@ -211,6 +211,57 @@ fn ranking_verifies_only_the_best_candidates_of_a_common_sequence() {
     assert!(count_read_ranges("w5", "w100 w1", 10, 3) < 800);
 }
 
+/// A known issue: the postings have no positions, so the rows with the tokens of a phrase are read.
+#[test]
+#[should_panic(expected = "counting a phrase reads")]
+fn count_of_a_frequent_phrase_is_within_the_byte_budget() {
+    // The budget at 50,000 rows.
+    const BYTE_COUNT_MAX: f64 = 1.5e6;
+    let mut generator = create_generator(8);
+    let mut namespace = Namespace::new(generator.schema.clone());
+    let create_row = |id| {
+        let text = Value::String(generator.generate_text(100..=100));
+        create_document(&generator.schema, Id::String(format!("doc-{id}")), vec![("text", text)])
+    };
+    namespace.add_segment(&Vec::from_iter((0..50_000).map(create_row)), &[], false);
+    let count_read_bytes = |predicate| {
+        let query = AggregateQuery {
+            aggregates: vec![("count".into(), Aggregate::Count)],
+            filter: Some(create_filter("text", predicate)),
+            group_by: Vec::new(),
+            limit: 10,
+        };
+        let request = QueryRequest { queries: vec![Query::Aggregate(query)], fusion: None };
+        let (results, rounds) = namespace.run_request(&request);
+        results.unwrap();
+        namespace.compute_read_share(&rounds)
+            * namespace.snapshot.segments[0].segment.get_data_length() as f64
+    };
+    let words = create_text_query("w1 w2 w3");
+    assert!(count_read_bytes(Predicate::ContainsAllTokens(words.clone())) <= BYTE_COUNT_MAX);
+    let byte_count = count_read_bytes(Predicate::ContainsTokenSequence(words));
+    assert!(byte_count <= BYTE_COUNT_MAX, "counting a phrase reads {byte_count} bytes");
+}
+
+/// A known issue: exact BM25 needs each token's postings in every segment, and in large ones each is a GET.
+#[test]
+#[should_panic(expected = "six segments take")]
+fn keyword_query_of_six_segments_is_within_the_request_budget() {
+    // The budget at 5M rows.
+    const REQUEST_COUNT_MAX: usize = 96;
+    let mut scattered = Namespace::new(NAMESPACES[0].snapshot.schema.as_ref().clone());
+    for documents in NAMESPACES[0].documents.chunks(5000).take(6) {
+        scattered.add_segment(documents, &[], false);
+    }
+    let text = Vec::from_iter((1..=24).map(|index| format!("w{}", 7 * index))).join(" ");
+    let request = create_request(vec![create_query(Ranking::Score(create_bm25(&text)), None)]);
+    let [single_count, range_count] = [&NAMESPACES[0], &scattered].map(|namespace| {
+        namespace.run_request(&request).1.iter().flat_map(Round::values).flatten().count()
+    });
+    assert!(single_count <= REQUEST_COUNT_MAX, "one segment takes {single_count} ranges");
+    assert!(range_count <= REQUEST_COUNT_MAX, "six segments take {range_count} ranges");
+}
+
 #[test]
 fn aggregates_take_one_round() {
     let query = AggregateQuery {

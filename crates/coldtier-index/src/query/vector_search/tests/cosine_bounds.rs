@@ -126,6 +126,30 @@ fn query_near_its_neighbors_skips_the_clusters_with_a_bound() {
     assert!(!fixture.snapshot.segments[0].segment.gains_routing(FormatVersion::LATEST));
 }
 
+/// The budget of a cold query is 1.5 MB at 50,000 standard rows, whose codes have 6.5 MB.
+const READ_SHARE_MAX: f64 = 1.5 / 6.5;
+
+/// A known issue: in rows from templates, every cluster has a bound that admits a neighbor.
+#[test]
+#[should_panic(expected = "a search reads a share of")]
+fn search_of_templated_rows_is_within_the_byte_budget() {
+    let generate = |seed, count, weight| {
+        generate_sums(seed, count, &[(40, weight), (25, 0.8), (25, 0.6)], 0.4)
+    };
+    let fixture = Fixture::build(CosineDistance, generate(1, 32_000, 1.0));
+    assert!(
+        fixture.snapshot.segments[0]
+            .segment
+            .get_vector_index(FIRST_COLUMN)
+            .unwrap()
+            .header
+            .routing
+            .is_some()
+    );
+    let share = compute_read_share(&fixture, &generate(2, QUERY_COUNT, 0.0));
+    assert!(share <= READ_SHARE_MAX, "a search reads a share of {share} of the codes");
+}
+
 /// Returns the mean share of the clusters' bytes that the first round of a search reads.
 fn compute_read_share(fixture: &Fixture, queries: &[Vec<f32>]) -> f64 {
     let index = fixture.snapshot.segments[0].segment.get_vector_index(FIRST_COLUMN).unwrap();
