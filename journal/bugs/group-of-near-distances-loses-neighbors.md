@@ -10,6 +10,7 @@
 - **The second fix was incomplete too.** The coordinator of a scattered query had only each unit's nearest rows, and so only the first rule: 0.884 on 1.6M rows.
   Now a unit also reports its next 256 scored rows, and one that continues gets those of the others. The coordinator and every search call one function.
   The rows extend lists that release 0.4.0 already cuts, so no message has changed. A segment that a node of 0.4.0 searches keeps that release's recall.
+  On real processes, the case of 1.6M rows has 1.0. A query of eight namespaces on two nodes has 0.998, and 0.88 to 0.91 while one of them runs 0.4.0, with valid rows through either.
 - **Small segments hid the group,** as new layouts showed: 100 rows in four segments gave 0.89 on one node. All of them are scored, so the group was no longer half of the scored rows. Rows beyond 4 errors now do not count.
   Over eight layouts (four seeds, 2 to 9 segments, both metrics, 3 to 7 nearer rows, groups of 11 to 296, a filter) a scattered search has 0.975 to 1.0, instead of 0.895 to 1.0.
   The least of one search is 0.92, as before, for a group of eleven behind seven rows, whose scored part does not outnumber the neighbors.
