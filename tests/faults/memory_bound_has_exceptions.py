@@ -68,11 +68,20 @@ def write_many_rows(cluster: Cluster, is_control: bool) -> None:
     assert start_node(cluster).send_write("a", {"upsert_columns": columns}, timeout=120)[0] == 200
 
 
-def write_long_ids(cluster: Cluster, is_control: bool) -> None:
+def write_long_ids(cluster: Cluster, is_control: bool, prefix: bytes = b"") -> None:
     generator = random.Random(0)
-    ids = b",".join(b'"%036x"' % generator.getrandbits(144) for _ in range(1000 if is_control else 6_500_000))
+    ids = prefix + b",".join(b'"%036x"' % generator.getrandbits(144) for _ in range(1000 if is_control else 6_500_000))
     # A debug build may miss the deadline, but only after the peak.
     assert start_node(cluster).send_write("a", b'{"upsert_columns":{"id":[%b]}}' % ids, timeout=120)[0] in (200, 503)
+
+
+def patch_short_elements(cluster: Cluster, is_control: bool) -> None:
+    node, vector = start_node(cluster), b",".join([b"1"] * 4096)
+    write = {"distance_metric": "cosine_distance", "upsert_rows": [{"id": 0, "vector": [1] * 4096}]}
+    assert node.send_write("a", write)[0] == 200
+    rows = b",".join(b'{"id":%d,"vector":[%b]}' % (index, vector) for index in range(100 if is_control else 32_000))
+    # A debug build may miss the deadline, but only after the peak.
+    assert node.send_write("a", b'{"patch_rows":[%b]}' % rows, timeout=120)[0] in (200, 503)
 
 
 def count_rows(node: Server, namespace: str = "a", filters: list[Any] | None = None) -> int:
@@ -185,6 +194,8 @@ TRIGGERS: dict[str, Callable[[Cluster, bool], None]] = {
     "--schema-change": write_during_schema_change,
     "--many-rows": write_many_rows,
     "--long-ids": write_long_ids,
+    "--lone-surrogate": partial(write_long_ids, prefix=b'"\\ud800",'),
+    "--vector-patches": patch_short_elements,
     "--many-deletes": partial(change_many_rows, is_patch=False),
     "--many-patches": partial(change_many_rows, is_patch=True),
     "--concurrent-rows": write_many_rows_concurrently,

@@ -47,6 +47,7 @@ TIMED_SCRIPTS = [
     "whole_scan_exceeds_latency_limits.py --subqueries",
     "minio_paused_upload_blocks_failover.py",
     "memory_bound_has_exceptions.py --short-elements",
+    "memory_bound_has_exceptions.py --vector-patches",
 ]
 FIXED_SCRIPTS = [
     "overlay_query_fails_while_both_are_written.py --profile=s3",
@@ -124,6 +125,7 @@ FIXED_SCRIPTS = [
     "memory_bound_has_exceptions.py --failed-scratch-disk",
     "memory_bound_has_exceptions.py --many-rows",
     "memory_bound_has_exceptions.py --long-ids",
+    "memory_bound_has_exceptions.py --lone-surrogate",
     "memory_bound_has_exceptions.py --many-deletes",
     "memory_bound_has_exceptions.py --many-patches",
     "memory_bound_has_exceptions.py --concurrent-rows",

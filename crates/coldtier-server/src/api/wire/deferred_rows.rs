@@ -20,6 +20,7 @@ use super::number::parse_number;
 use super::rows::{
     Attributes, Row, check_columns, count_vector_dimensions, parse_row, parse_value, remove_id,
 };
+use super::surrogates::replace_lone_surrogates;
 use super::vector::VectorField;
 use crate::api::error::{ApiError, Result};
 
@@ -290,7 +291,15 @@ fn count_elements(text: &[u8]) -> Result<usize> {
 }
 
 fn iter_elements<T: DeserializeOwned>(text: Bytes) -> impl Iterator<Item = Result<T>> {
-    iter_array(text, parse_element)
+    iter_array(text, |text| {
+        parse_element(text).or_else(|error| {
+            let Ok((IgnoredAny, length)) = parse_element(text) else { return Err(error) };
+            match replace_lone_surrogates(&text[..length]) {
+                Cow::Borrowed(_) => Err(error),
+                Cow::Owned(element) => parse_element(&element),
+            }
+        })
+    })
 }
 
 /// Iterates over the valid JSON `text`, and fails if that is no array. `parse` returns the value at

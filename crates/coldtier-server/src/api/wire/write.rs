@@ -153,11 +153,14 @@ struct CopySource {
 
 /// Parses the write `body`, for which [`super::estimate_decoded_size`] has returned `decoded_size`.
 pub(in crate::api) fn parse_sized_write(body: &Bytes, decoded_size: usize) -> Result<ParsedWrite> {
-    match (replace_lone_surrogates(body), decoded_size) {
-        (json, ..=DECODED_BYTES_MAX) => parse_write(&json),
-        (Cow::Borrowed(_), _) => parse_deferred_write(body),
-        (Cow::Owned(json), _) => parse_deferred_write(&json.into()),
+    if decoded_size <= DECODED_BYTES_MAX {
+        return parse_write(&replace_lone_surrogates(body));
     }
+    // A deferred row replaces its own surrogates, so only those of other fields need a copy of the body.
+    parse_deferred_write(body).or_else(|error| match replace_lone_surrogates(body) {
+        Cow::Borrowed(_) => Err(error),
+        Cow::Owned(json) => parse_deferred_write(&json.into()),
+    })
 }
 
 pub(in crate::api) fn parse_write(body: &[u8]) -> Result<ParsedWrite> {

@@ -40,6 +40,9 @@ fn valid_bodies_have_the_same_rows() {
             "upsert_columns": {"c": [null, []], "id": [2, 3], "vector": [null, "AACAPw=="]},
             "patch_rows": [{"id": 4, "a": null}], "patch_columns": {"id": [5], "a": [[1]]},
             "upsert_condition": ["a", "Eq", {"$ref_new": "a"}], "return_affected_ids": true}"#,
+        r#"{"deletes": ["\udc00", "a"], "upsert_rows": [{"id": "\ud800x", "\ud801": ["\ud802"]}, {"id": "b"}],
+            "patch_columns": {"id": ["c", "d"], "a": ["\ud83d\ude00\ud83d", "e"]}}"#,
+        r#"{"upsert_columns": {"id": [1], "\ud800": [1]}, "delete_by_filter": ["a", "Eq", "\ud800"]}"#,
         r#"{"upsert_columns": {"vector": [ -1, 2e0 ,3,4 ], "id": [1, 2]}}"#,
     ] {
         assert!(compare_parsers(body), "{body}");
@@ -80,7 +83,7 @@ fn invalid_bodies_have_the_same_error() {
 fn each_offset_of_many_string_ids_has_the_id_of_its_operation() {
     let deletes = Vec::from_iter((0..140_000).map(|index| format!("{index:064}")));
     let body = format!(
-        r#"{{"deletes": {deletes:?}, "patch_rows": [{{"a": null, "id": "\ud800"}}],
+        r#"{{"deletes": {deletes:?}, "patch_rows": [{{"a": null, "id": "\ud83d\ude00"}}],
             "upsert_rows": [ {{"a": "id", "vector": [1], "\u0069d": "a\"\u00e9"}} , {{"id": ""}}],
             "upsert_columns": {{"a": ["x", "y"], "id": [ "b\/" ,"c"]}},
             "patch_columns": {{"id": ["d"]}}}}"#
