@@ -13,3 +13,6 @@ The entry node now reads the namespace's version before the first 202, and the o
 **Cost.** One message to the owner, at most 200 ms, for a write with `respond-async` from a client that neither counts its retries nor asks for `return=representation`.
 
 **Tests.** `client_that_polls_only_its_first_location_finishes_a_deletion`, `client_that_polls_only_its_first_location_undoes_no_newer_write`, `client_that_polls_only_the_first_location_of_a_purge_gets_an_error`. The false 429 has no test.
+
+**What remains.** After a newer write, the poll of such a purge or restore is also what a proxy delivers late for a client that has given up, whose purge would erase that write's restore point.
+No node can tell them apart. `client_that_polls_only_its_first_location_finishes_a_late_purge` is the expected failure.

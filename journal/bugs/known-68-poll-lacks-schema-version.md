@@ -10,3 +10,4 @@
 
 **Remains.** The Python and TypeScript SDKs build a new response from the body of a poll, and so drop the header that the node sends. They take each field of that body for an attribute.
 A field inside an attribute was rejected: the results of `update_schema` and `schema` would differ. A `write` with only `schema` makes the same change, and has the version in its body.
+An answer without a poll would keep the header, but lose the order behind a proxy. The expected failure is `test_schema_update_states_its_version`.

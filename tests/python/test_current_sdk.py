@@ -88,6 +88,12 @@ def test_last_write_at_ignores_a_schema_change(files: Namespace) -> None:
     assert metadata.last_write_at == metadata.updated_at
 
 
+@pytest.mark.xfail(raises=KeyError, strict=True, reason="the SDK drops the headers of a poll")
+def test_schema_update_states_its_version(files: Namespace) -> None:
+    response = files.with_raw_response.update_schema(schema={"owner": "string"})
+    assert response.headers["x-snapshot-version"] == "2"
+
+
 def test_asynchronous_copy(cluster: Cluster, files: Namespace, namespace_name: str) -> None:
     copy = cluster.create_client(1).namespace(f"{namespace_name}-copy")
     with pytest.raises(NotFoundError):

@@ -216,6 +216,17 @@ async fn client_that_polls_only_the_first_location_of_a_purge_gets_an_error() {
     assert!(String::from_utf8_lossy(response.body()).contains("Location"), "{response:?}");
 }
 
+/// A known issue: such a poll cannot prove that it was sent after the newer restore point.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the purge has failed")]
+async fn client_that_polls_only_its_first_location_finishes_a_late_purge() {
+    let fixture = Fixture::start().await;
+    let path = fixture.start_operation(1, "POST", "/v2/namespaces/{}/purge", json!({})).await;
+    fixture.create_client(2).delete_namespace().await.unwrap();
+    let response = poll_first_location(&fixture, &path).await.unwrap();
+    assert_eq!(response.status(), StatusCode::OK, "the purge has failed");
+}
+
 #[tokio::test(start_paused = true)]
 async fn repeated_poll_of_a_schema_update_states_its_version() {
     for entry_index in [0, 1] {
