@@ -107,7 +107,10 @@ impl Mutation for CopyImport {
         if divergence == Divergence::Proven && snapshot_version.is_some() == copy.contents.is_some()
         {
             if copy.contents.is_none() && head.contents.is_none() {
-                head.select_remaining_loss(Some(is_deleted));
+                // The copy's own deletion may have followed its losses.
+                head.select_remaining_loss(Some(
+                    is_deleted || copy.get_unpurgeable_version().is_none(),
+                ));
             } else {
                 let lost = LostCopy { snapshot_version, is_deleted, is_superseded: false };
                 head.log.extension_v5.lost_copy = Some(lost);

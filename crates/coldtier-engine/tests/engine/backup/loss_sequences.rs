@@ -355,15 +355,21 @@ fn fault_and_action_keep_the_commits_after_an_uncopied_deletion() {
 }
 
 #[test]
+fn purge_erases_a_deleted_loss_after_its_tombstone_has_gone_missing() {
+    check_sequence(&[Write, RollBack(1), Write, Delete, RemoveHead], false, true);
+}
+
+#[test]
 fn random_sequences_keep_undecided_losses_until_a_deletion() {
-    let seed_count = std::env::var("COLDTIER_LOSS_SEEDS").map_or(40, |text| text.parse().unwrap());
-    for seed in 0..seed_count {
+    let seeds = std::env::var("COLDTIER_LOSS_SEEDS").unwrap_or("0..40".into());
+    let (start, end) = seeds.split_once("..").expect("COLDTIER_LOSS_SEEDS is START..END");
+    for seed in start.parse::<u64>().unwrap()..end.parse().unwrap() {
         let random = &mut StdRng::seed_from_u64(seed);
         let mut steps = Vec::new();
         for _ in 0..8 {
             steps.extend(random.random_bool(0.4).then_some(Write));
             steps.push(*STEPS.choose(random).unwrap());
         }
-        check_sequence(&steps, seed % 2 == 0, seed % 4 == 3);
+        check_sequence(&steps, seed.is_multiple_of(2), seed % 4 == 3);
     }
 }
