@@ -40,4 +40,4 @@ If the backup does not answer within 2 s, the deletion names nothing. A purge th
 `backup/loss_sequences.rs` runs each fault and action after six histories, and random sequences of 14 kinds of step (`COLDTIER_LOSS_SEEDS=0..1000`). A model has the tree of heads.
 It asserts that a repair gives the copy's rows, that a second repair does nothing, that the status names a damaged namespace with an uncopied write,
 that a purge and a promotion keep each undecided loss, and that a purge after a deletion retains nothing. Its first six tests failed on the earlier code.
-It then found two cases in which the new code retained too much: a repeated deletion before a node's first round, and a missing tombstone whose deletion had followed a loss.
+Seeds 0 to 999 pass. It had first found two cases in which the new code retained too much: a repeated deletion before a node's first round, and a missing tombstone whose deletion had followed a loss.

@@ -10,6 +10,9 @@ and a decision on a rollback that the owner had noticed. An overwrite also dropp
 **Fix.** A restore releases the restore point whose snapshot it has restored. An overwrite discards a diverged copy, or else the head's lost copy.
 If only that copy has an earlier loss, it is imported first. See [the rule](../decisions-on-losses.md).
 
+The first version of this fix still discarded the earlier loss if the diverged copy was a tombstone, whose import adds no restore point.
+The independent test of losses found that, and 1,000 generated sequences had not.
+
 **Cost.** After a restore of another version, the report of the loss stays until its own restore or overwrite.
 
 **Tests.** `backup/loss_sequences.rs`, `backup/several_losses.rs`, `decision_on_pending_loss_ends_earlier_loss.py`.

@@ -9,7 +9,7 @@ use crate::backup::Backup;
 use crate::backup::divergence::CopyOverwrite;
 use crate::context::create_context;
 use crate::error::{CommitError, is_damaged_head};
-use crate::head::{Head, StoredHead};
+use crate::head::{Divergence, Head, StoredHead};
 use crate::{EngineError, NamespaceName, Result, WriteOptions, WriteOutcome};
 
 /// Reports whether the diverged `copy` has an earlier loss that `head` lacks.
@@ -42,7 +42,14 @@ impl Lifecycle {
             result => (result?, None),
         };
         // The import keeps the earlier loss, and makes the latest one the head's lost copy.
-        let needs_import = has_earlier_loss(&backup.read_copy(name).await?.head, &stored.head);
+        let copy = backup.read_copy(name).await?;
+        let needs_import = has_earlier_loss(&copy.head, &stored.head);
+        // No other diverged copy becomes a restore point that the head's lost copy names.
+        let may_be_imported =
+            (stored.head.log.find_divergence(&copy.head.log)).is_none_or(|divergence| {
+                divergence == Divergence::Proven && copy.head.contents.is_some()
+            });
+        drop(copy);
         if needs_import {
             backup.wait_for_import(name, options.deadline).await?;
         }
@@ -52,7 +59,7 @@ impl Lifecycle {
             requires_tombstone: false,
             discards_lost_copy,
         };
-        let discards_lost_copy = needs_import || lost_head.is_none();
+        let discards_lost_copy = may_be_imported && (needs_import || lost_head.is_none());
         if let Some(lost_head) = lost_head
             && let Err(CommitError::Failed(error)) = (self.committer)
                 .commit_mutation(&namespace, Arc::new(create_overwrite(lost_head, false)), None)

@@ -126,3 +126,20 @@ async fn repair_does_not_repeat_a_lost_deletion_after_a_later_one() {
     fixture.wait_for_backup().await;
     assert_eq!(fixture.verify_store(false, false).await, []);
 }
+
+#[tokio::test(start_paused = true)]
+async fn overwrite_of_a_tombstone_keeps_the_earlier_loss_that_only_the_copy_has() {
+    let (mut fixture, key) = (Fixture::start().await, keys::get_head_key("repository"));
+    let node = fixture.node.clone();
+    node.write_rows(create_upsert(0..1)).await.unwrap();
+    node.delete_namespace().await.unwrap();
+    let tombstone = node.store.objects.get_object(&key);
+    fixture.roll_back_head(&node, node.write_rows(create_upsert(0..3000))).await;
+    assert!(matches!(purge_namespace(&fixture.node).await[..], [(_, 3000)]));
+    fixture.wait_for_backup().await;
+    replace_object(&node.store, &key, tombstone);
+    fixture.fail_over().await;
+    let node = &fixture.node;
+    node.engine.overwrite_backup(&node.name, node.create_options()).await.unwrap();
+    assert!(matches!(purge_namespace(node).await[..], [(_, 3000)]));
+}
