@@ -24,6 +24,7 @@ DETERMINISTIC_SCRIPTS: list[str] = [
     "bucket_faults_block_writes.py --start",
     "sdk_retry_after_429_fails_for_repeated_body.py --format-4",
     "wrong_clock_prolongs_idempotency_key.py --short-lead",
+    "import_refuses_floats_of_rapidjson.py",
 ]
 # The triggers of these depend on timing, so a pass does not fail the suite. A failed set-up does: see setup_steps.py.
 TIMED_SCRIPTS = [

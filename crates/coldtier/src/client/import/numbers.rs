@@ -126,25 +126,16 @@ pub(super) fn classify_number(literal: &str, is_decimal: bool) -> NumberKind {
 }
 
 /// Reports whether `literal` differs from `value`, its nearest float, by less than one unit of its
-/// last significant digit. Not every writer rounds that digit to nearest, and some print any last digit
-/// that denotes the float. That is accepted unless the float has fewer digits, or is a 64-bit integer.
+/// last significant digit. Not every writer rounds that digit to nearest.
 fn has_digits_of_float(literal: &str, value: f64) -> bool {
     /// The exact decimal form of a float has at most this many.
     const DIGIT_COUNT_MAX: usize = 767;
-    const ROUND_TRIP_DIGIT_COUNT: usize = 17;
     let mut digits = read_significant_digits(literal);
     if digits.is_empty() || value.is_normal() && digits.len() <= f64::DIGITS as usize {
         return true;
     }
     let format_digits = |count: usize| read_significant_digits(&format!("{value:.*e}", count - 1));
     if format_digits(digits.len().min(DIGIT_COUNT_MAX)) == digits {
-        return true;
-    }
-    let is_integer = value.fract() == 0.0 && value.abs() <= u64::MAX as f64;
-    if value.is_normal()
-        && !is_integer
-        && format_digits(ROUND_TRIP_DIGIT_COUNT).len() >= digits.len()
-    {
         return true;
     }
     let exact = format_digits(DIGIT_COUNT_MAX);
@@ -209,12 +200,6 @@ mod tests {
             ("0.10000000000000000556", false, NumberKind::Float),
             ("0.10000000000000000554", false, NumberKind::Rounded),
             ("0.29999999999999998", false, NumberKind::Float),
-            ("0.30000000000000007", false, NumberKind::Float),
-            ("0.30000000000000007", true, NumberKind::Rounded),
-            ("1.2345678901234569e25", false, NumberKind::Float),
-            ("0.300000000000000047", false, NumberKind::Rounded),
-            ("12345678901234567.0", false, NumberKind::Rounded),
-            ("9.795149266583235e-10", false, NumberKind::Float),
             ("-0.0e0", false, NumberKind::Float),
             ("4.9e-324", false, NumberKind::Float),
             ("1e-400", false, NumberKind::Rounded),
