@@ -180,8 +180,6 @@ pub struct WriteOutcome {
     pub affected_ids: AffectedIds,
     /// What the write has destroyed, if that calls for a restore point; `None` for a repeat.
     pub destruction: Option<RestorePointReason>,
-    /// Whether a receipt has answered it, so that it has changed nothing.
-    pub is_repeat: bool,
     /// The schema after the write.
     pub schema: Arc<Schema>,
 }

@@ -279,5 +279,5 @@ pub(super) fn replay_receipt(receipt: Receipt, options: &WriteOptions) -> Result
         )));
     }
     let Receipt { snapshot_version, row_counts, .. } = receipt;
-    Ok(WriteOutcome { snapshot_version, row_counts, is_repeat: true, ..WriteOutcome::default() })
+    Ok(WriteOutcome { snapshot_version, row_counts, ..WriteOutcome::default() })
 }

@@ -52,9 +52,6 @@ pub struct CopyOperation {
     pub started_at_ms: i64,
     /// The `snapshot_version` that the start has given the destination.
     base_version: u64,
-    /// Whether an earlier call with the same key has started it.
-    #[serde(skip)]
-    pub is_repeat: bool,
 }
 
 /// The state of a [`CopyOperation`].
@@ -228,7 +225,6 @@ impl Lifecycle {
             source,
             started_at_ms: self.runtime.get_unix_time_ms(),
             base_version: started.snapshot_version,
-            is_repeat: started.is_repeat,
         };
         if operation.check_base(&namespace.get_cached_head().stored.head).is_ok() {
             // If other copies have filled the table meanwhile, a poll starts this one.

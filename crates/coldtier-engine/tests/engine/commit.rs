@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use coldtier_engine::{EngineError, Idempotency, WriteOptions, WriteOutcome};
+use coldtier_engine::{EngineError, Idempotency, WriteOptions};
 use coldtier_index::model::{Value, WriteRequest};
 use coldtier_storage::backend::{Operation, Request, Response};
 use futures::future::{join, join_all};
@@ -153,9 +153,7 @@ async fn idempotency_key_survives_a_failover() {
     node.write_rows(create_delete(1..2)).await.unwrap();
 
     let node = node.fail_over().await;
-    assert!(!original.is_repeat);
-    let expected = WriteOutcome { is_repeat: true, ..original };
-    assert_eq!(write_with_key(&node, b"upsert", create_upsert(1..3)).await.unwrap(), expected);
+    assert_eq!(write_with_key(&node, b"upsert", create_upsert(1..3)).await.unwrap(), original);
     let error = write_with_key(&node, b"other", create_upsert(5..6)).await.unwrap_err();
     assert!(error.to_string().contains("Idempotency-Key"), "{error}");
     node.assert_ids([0, 2]).await;

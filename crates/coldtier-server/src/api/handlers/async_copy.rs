@@ -31,9 +31,7 @@ pub(super) async fn start_copy(scope: &RequestScope<'_>, name: &NamespaceName) -
     let operation = scope.api.engine.start_copy(source, name, refusal, options).await?;
     let written_bytes = scope.api.engine.get_cached_live_bytes(&operation.source);
     let usage = Usage { write_count: 1.0, written_bytes: written_bytes as f64, ..Usage::default() };
-    if !operation.is_repeat {
-        scope.api.metering.record_request(name, usage);
-    }
+    scope.api.metering.record_request(name, usage);
     let claims = (&operation, written_bytes);
     let mut bytes = postcard::to_stdvec(&claims).map_err(report_internal_error)?;
     bytes.extend(compute_tag(scope, name, &bytes)?);

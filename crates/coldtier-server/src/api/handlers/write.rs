@@ -60,11 +60,11 @@ pub(super) async fn write_namespace(
         );
         return Err(ApiError::new(ErrorKind::AmbiguousRetry, message));
     }
-    if !outcome.is_repeat {
-        let written_bytes = summary.compute_written_bytes(outcome.row_counts) as f64;
-        let usage = Usage { write_count: 1.0, written_bytes, ..Usage::default() };
-        scope.api.metering.record_request(name, usage);
-    }
+    let written_bytes = summary.compute_written_bytes(outcome.row_counts) as f64;
+    scope
+        .api
+        .metering
+        .record_request(name, Usage { write_count: 1.0, written_bytes, ..Usage::default() });
     if !may_read(scope, name)? {
         summary.omit_filtered_counts(&mut outcome.row_counts);
     }
