@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use base64::Engine as _;
 use base64::prelude::BASE64_STANDARD;
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use coldtier_index::model::bind::TypeSample;
 use coldtier_index::model::{
     IndexError, RowIterator, RowKind, RowSource, UntypedRow, VECTOR_ATTRIBUTE, Value, Vector,
@@ -228,9 +228,14 @@ impl VectorTexts {
     fn new(text: Bytes, row_count: usize) -> Result<(Self, usize)> {
         if text.starts_with(b"\"") {
             let text = text.slice(1..text.len() - 1);
-            let padding_length = text.iter().rev().take(2).filter(|&&byte| byte == b'=').count();
-            let byte_count = (text.len() / 4 * 3).saturating_sub(padding_length);
-            if !text.len().is_multiple_of(4) || !byte_count.is_multiple_of(size_of::<f32>()) {
+            let (mut remaining, mut digit_count, mut padding_length) = (text.clone(), 0, 0);
+            while !remaining.is_empty() {
+                let digits = take_base64_digits(&mut remaining, 1 << 16);
+                digit_count += digits.len();
+                padding_length = digits.iter().rev().take(2).filter(|&&byte| byte == b'=').count();
+            }
+            let byte_count = (digit_count / 4 * 3).saturating_sub(padding_length);
+            if !digit_count.is_multiple_of(4) || !byte_count.is_multiple_of(size_of::<f32>()) {
                 return Err(create_base64_error());
             }
             let dimension_count =
@@ -263,17 +268,51 @@ impl VectorTexts {
                 }))
             }
             Self::Base64(ref text, dimension_count) => {
-                let (text, length) = (text.clone(), dimension_count * size_of::<f32>());
-                Box::new((0..).step_by(length).map(move |start: usize| {
-                    let digits = &text[start / 3 * 4..(start + length).div_ceil(3) * 4];
-                    let bytes = BASE64_STANDARD.decode(digits).unwrap_or_default();
-                    let bytes = bytes.get(start % 3..start % 3 + length);
-                    let elements = bytes.ok_or_else(create_base64_error)?.as_chunks().0;
-                    Ok(convert(elements.iter().copied().map(f32::from_le_bytes).collect()))
+                let (mut text, length) = (text.clone(), dimension_count * size_of::<f32>());
+                // Between two rows, it has up to two bytes of the second.
+                let mut bytes = Vec::new();
+                Box::new(iter::repeat_with(move || {
+                    let digits =
+                        take_base64_digits(&mut text, (length - bytes.len()).div_ceil(3) * 4);
+                    bytes.extend(BASE64_STANDARD.decode(digits).unwrap_or_default());
+                    let elements =
+                        bytes.get(..length).ok_or_else(create_base64_error)?.as_chunks().0;
+                    let elements = elements.iter().copied().map(f32::from_le_bytes).collect();
+                    bytes.drain(..length);
+                    Ok(convert(elements))
                 }))
             }
         }
     }
+}
+
+/// Removes and returns up to `count` characters of `text`, the inside of a valid JSON string. An escape
+/// that is no base64 digit stays invalid. The JSON parser would copy the whole string.
+fn take_base64_digits(text: &mut Bytes, count: usize) -> Vec<u8> {
+    let mut digits = Vec::with_capacity(count.min(text.len()));
+    while digits.len() < count {
+        let length = match &text[..] {
+            [] => break,
+            [b'\\', b'u', rest @ ..] => {
+                let code = str::from_utf8(&rest[..4]).unwrap_or_default();
+                digits.push(u8::from_str_radix(code, 16).unwrap_or(0));
+                6
+            }
+            [b'\\', character, ..] => {
+                digits.push(if *character == b'/' { b'/' } else { 0 });
+                2
+            }
+            plain => {
+                let plain = &plain[..plain.len().min(count - digits.len())];
+                let length =
+                    memchr::memchr(b'\\', &plain[1..]).map_or(plain.len(), |index| index + 1);
+                digits.extend_from_slice(&plain[..length]);
+                length
+            }
+        };
+        text.advance(length);
+    }
+    digits
 }
 
 fn create_base64_error() -> ApiError {

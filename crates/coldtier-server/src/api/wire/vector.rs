@@ -25,9 +25,12 @@ impl<'de> Deserialize<'de> for VectorField {
     }
 }
 
-/// Decodes valid JSON that is a base64 string without escapes or an array of finite numbers.
+/// Decodes valid JSON that is a base64 string or an array of finite numbers.
 pub(super) fn decode_vector_text(text: &str) -> Option<Vec<f32>> {
     match text.strip_prefix('"') {
+        Some(string) if string.contains('\\') => {
+            decode_base64_vector(&serde_json::from_str::<String>(text).ok()?).ok()
+        }
         Some(string) => decode_base64_vector(string.strip_suffix('"')?).ok(),
         None => parse_number_array(text.as_bytes()).map(|(elements, _)| elements),
     }

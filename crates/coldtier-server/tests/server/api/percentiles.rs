@@ -48,3 +48,14 @@ async fn extremes_of_large_integers_are_exact() {
         assert_eq!(compute_percentile(&node, name, 3, quantile).await, expected, "{name}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the median of subnormal values is 0")]
+async fn percentile_of_subnormal_values_is_within_one_percent() {
+    let node = TestNode::start().await;
+    let values = [-1.0, 1e-310, 1.0].into_iter().enumerate();
+    let rows = values.map(|(id, value)| json!({"id": id, "value": value}));
+    node.write(json!({"upsert_rows": Vec::from_iter(rows), "schema": {"value": "float"}})).await;
+    let median = compute_percentile(&node, "value", 3, 0.5).await.as_f64().unwrap();
+    assert!((median / 1e-310 - 1.0).abs() <= 0.0101, "the median of subnormal values is {median}");
+}

@@ -73,6 +73,8 @@ fn invalid_bodies_have_the_same_error() {
         r#""patch_columns": {"id": [1], "vector": ""}"#,
         r#""patch_columns": {"id": [1], "vector": "AAAA"}"#,
         r#""patch_columns": {"id": [1], "vector": "AA!APw=="}"#,
+        r#""patch_columns": {"id": [1], "vector": "AA\nAPw=="}"#,
+        r#""patch_columns": {"id": [1], "vector": "AA\u0143APw=="}"#,
         r#""deletes": [1], "copy_from_namespace": "a""#,
     ] {
         assert!(!compare_parsers(&format!("{{{field}}}")), "{field}");
@@ -104,9 +106,14 @@ proptest! {
     fn concatenated_vectors_are_divided_alike(row_count in 1..8_usize, dimension_count in 1..8_usize) {
         let elements = Vec::from_iter((0..row_count * dimension_count).map(|index| index as f32 / 7.0));
         let ids = Vec::from_iter(0..row_count);
-        for vector in [format!("{elements:?}"), format!("{:?}", encode_base64_vector(&elements))] {
-            let body = format!(r#"{{"upsert_columns": {{"id": {ids:?}, "vector": {vector}}}}}"#);
-            prop_assert!(compare_parsers(&body));
+        let digits = format!("{:?}", encode_base64_vector(&elements));
+        // As the JSON writers of PHP, .NET and Gson escape them.
+        let escaped = digits.replace('/', "\\/").replace('+', "\\u002B").replace('=', "\\u003d");
+        let bodies = [format!("{elements:?}"), digits, escaped]
+            .map(|vector| format!(r#"{{"upsert_columns": {{"id": {ids:?}, "vector": {vector}}}}}"#));
+        for body in &bodies {
+            prop_assert!(compare_parsers(body));
+            prop_assert!(parse_body(body, 0) == parse_body(&bodies[0], 0));
         }
     }
 }
