@@ -13,7 +13,7 @@ An action names one loss at most, or a deletion all that it follows. Any other l
 | Head | Backup | Repair | Restore, also `--into` | Overwrite | Purge | Deletion |
 |---|---|---|---|---|---|---|
 | Descends from the copy, no loss | Copies | Of a damaged object: the copy's newest rows | The copy's newest rows | Nothing | Erases restore points | Reaches the copy |
-| Descends, with losses | Copies, and reports the latest | Of a damaged object: the newest rows. Else the latest loss, unless a restore or overwrite has followed it | The latest loss | Discards the latest | Keeps all | Names all |
+| Descends, with losses | Copies, and reports the latest | Of a damaged object: the newest rows. Else the latest loss, unless a restore, overwrite or deletion has followed it | The latest loss | Discards the latest | Keeps all | Names all |
 | Rolled back, to rows or to a tombstone | Keeps the copy, and imports it after a commit | The copy's newest rows, or its deletion | The same | Discards the copy, after an import of its earlier losses | Imports the copy, and keeps all | Names the copy and all others |
 | Corrupt or missing | Keeps the copy, and names the namespace | The copy's newest rows, and its losses stay | The same | Fails | Fails | Names the copy |
 | Deleted after the losses | As above | As above | As above | As above | Erases all | Repeats, if a loss is not named yet |

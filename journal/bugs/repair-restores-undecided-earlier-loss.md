@@ -11,6 +11,8 @@ A restore by another cluster, and one with `--into`, did the same.
 Otherwise it takes the copy's newest rows, and the new head keeps the copy's losses. See [the rule](../decisions-on-losses.md).
 `verify` now also reads the objects of a namespace with an undecided loss, and no longer repeats a lost deletion after a later one.
 
+The independent test of losses then showed a repair that replaced a recreated namespace by the rows which its client had deleted. So a deletion counts as such a choice too.
+
 **Cost.** One byte in a head with a loss. `--into` reads the source's head if its copy has a loss.
 
 **Tests.** `backup/loss_sequences.rs`, `backup/several_losses.rs`, `repair_restores_undecided_earlier_loss.py`.

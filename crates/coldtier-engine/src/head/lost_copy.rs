@@ -15,7 +15,7 @@ pub(crate) struct LostCopy {
     pub(crate) snapshot_version: Option<u64>,
     /// Whether a client has deleted the namespace since the loss.
     pub(crate) is_deleted: bool,
-    /// Whether an operator has chosen the namespace's rows since the loss, so that no repair replaces them.
+    /// Whether a restore, an overwrite or a deletion has followed the loss, so that no repair selects it.
     pub(crate) is_superseded: bool,
 }
 
@@ -75,7 +75,11 @@ impl Head {
     /// `copied_commit`. Other commits can leave a tombstone too, and raise its version.
     pub(crate) fn record_deletion(&mut self, copied_commit: Option<CommitId>) {
         copied_commit.into_iter().for_each(|c| self.log.extension.ancestry.record_deletion(c));
-        self.log.extension_v5.lost_copy.iter_mut().for_each(|lost| lost.is_deleted = true);
+        self.log
+            .extension_v5
+            .lost_copy
+            .iter_mut()
+            .for_each(|lost| (lost.is_deleted, lost.is_superseded) = (true, true));
     }
 
     /// Reports whether a client has certainly deleted the namespace after the commits of the diverged `copy`.

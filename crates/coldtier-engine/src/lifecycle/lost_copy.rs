@@ -112,7 +112,7 @@ impl Mutation for CopyImport {
                     is_deleted || copy.get_unpurgeable_version().is_none(),
                 ));
             } else {
-                let lost = LostCopy { snapshot_version, is_deleted, is_superseded: false };
+                let lost = LostCopy { snapshot_version, is_deleted, is_superseded: is_deleted };
                 head.log.extension_v5.lost_copy = Some(lost);
             }
         }

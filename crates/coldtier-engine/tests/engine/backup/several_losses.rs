@@ -143,3 +143,24 @@ async fn overwrite_of_a_tombstone_keeps_the_earlier_loss_that_only_the_copy_has(
     node.engine.overwrite_backup(&node.name, node.create_options()).await.unwrap();
     assert!(matches!(purge_namespace(node).await[..], [(_, 3000)]));
 }
+
+#[tokio::test(start_paused = true)]
+async fn repair_does_not_replace_a_namespace_that_was_recreated_after_a_loss() {
+    for is_corrupt in [false, true] {
+        let mut fixture = start_with_imported_loss().await;
+        if is_corrupt {
+            flip_bit(&fixture.node.store, &keys::get_head_key("repository"));
+            fixture.fail_over().await;
+        }
+        let node = &fixture.node;
+        node.delete_namespace().await.unwrap();
+        node.write_rows(create_upsert(9000..9001)).await.unwrap();
+        sleep_seconds(60).await;
+        assert_eq!(fixture.verify_store(false, false).await, []);
+        let condition = RestoreCondition::Damaged(Vec::new());
+        let request = BackupRestoreRequest { condition, ..create_restore_request(node) };
+        let result =
+            node.engine.restore_from_backup(&request, &node.name, node.create_options()).await;
+        assert!(matches!(result, Err(EngineError::NotDamaged(_))), "{result:?}");
+    }
+}
