@@ -48,6 +48,10 @@ pub(crate) async fn send_polled_write(
     let mut challenge_count = 0;
     while response.status() == StatusCode::ACCEPTED {
         world.count_event(if challenge_count == 0 { "challenges" } else { "repeated challenges" });
+        // A further 202 leaves the outcome unknown, so its poll may repeat a commit.
+        if challenge_count > 0 {
+            world.checker.lock().record_repeated_poll(id);
+        }
         challenge_count += 1;
         let location = response.headers()[header::LOCATION].to_str().expect("it is ASCII");
         let token = location.rsplit('/').next().expect("a string has a segment");
