@@ -81,5 +81,5 @@ fn current_format_keeps_every_field() {
 #[ignore = "replaces the fixture of the current version"]
 fn write_fixture() {
     let path = get_fixtures_directory().join(concat!(env!("CARGO_PKG_VERSION"), ".map"));
-    fs::write(path, create_expected_map(4).encode()).unwrap();
+    fs::write(path, create_expected_map(5).encode()).unwrap();
 }

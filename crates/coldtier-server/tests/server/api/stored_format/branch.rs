@@ -1,6 +1,8 @@
 //! The head extension of version 2: a branch that shares a segment, with a deletion and an
 //! inferred type.
 
+use coldtier_engine::{HeadSummary, NamespaceName};
+use coldtier_storage::keys::get_head_key;
 use serde_json::json;
 
 use crate::api::client::TestNode;
@@ -14,7 +16,11 @@ pub(super) async fn write_contents(node: &TestNode) {
 }
 
 pub(super) async fn check_contents(node: &TestNode) {
-    let keys = node.get_objects().list_keys();
+    let head = node.get_objects().get_object(&get_head_key("branch")).unwrap();
+    let summary = HeadSummary::decode(&NamespaceName::parse("branch").unwrap(), &head).unwrap();
+    // Since release 0.5.0, the first change of a row has a restore point.
+    let mut keys = node.get_objects().list_keys();
+    keys.retain(|key| summary.restore_points.iter().all(|(_, record_key)| record_key != key));
     assert_eq!(keys.iter().filter(|key| key.contains("/branch/")).count(), 1, "{keys:?}");
     node.post(PATH, json!({"patch_rows": [{"id": 2, "size": 1.5}]})).await.expect_json();
     let query =

@@ -1,9 +1,11 @@
 //! Every released format stays readable. A fixture is a store, with one file for each key.
 
+mod backup;
 mod branch;
 mod encrypted;
 mod large;
 mod log;
+mod paged;
 mod tokens;
 mod values;
 mod vectors;
@@ -52,6 +54,17 @@ fn load_objects(directory: &Path, key_prefix: &str, objects: &MemoryBackend) {
     }
 }
 
+/// Replaces the fixture of the current release in `parent_directory`.
+fn store_objects(objects: &MemoryBackend, parent_directory: &Path) {
+    let directory = parent_directory.join(env!("CARGO_PKG_VERSION"));
+    fs::remove_dir_all(&directory).ok();
+    for key in objects.list_keys() {
+        let path = directory.join(&key);
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(path, objects.get_object(&key).unwrap()).unwrap();
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn every_fixture_can_be_queried_and_written() {
     let entries = Vec::from_iter(fs::read_dir(get_fixtures_directory()).unwrap());
@@ -69,6 +82,10 @@ async fn every_fixture_can_be_queried_and_written() {
             branch::check_contents(&node).await;
         }
         let has_version_4 = !["0.1.0", "0.2.0", "0.3.0"].contains(&release);
+        if has_version_4 && release != "0.4.0" {
+            expected.insert(2, "paged");
+            paged::check_contents(&node).await;
+        }
         if has_version_4 {
             expected.splice(2..2, ["encrypted"].into_iter().chain(large::NAMES));
             encrypted::check_contents(&node).await;
@@ -129,13 +146,8 @@ async fn write_fixture() {
     vectors::write_contents(&node).await;
     branch::write_contents(&node).await;
     encrypted::write_contents(&node).await;
+    paged::write_contents(&node).await;
     large::write_contents(&node).await;
-
-    let directory = get_fixtures_directory().join(env!("CARGO_PKG_VERSION"));
-    fs::remove_dir_all(&directory).ok();
-    for key in objects.list_keys() {
-        let path = directory.join(&key);
-        fs::create_dir_all(path.parent().unwrap()).unwrap();
-        fs::write(path, objects.get_object(&key).unwrap()).unwrap();
-    }
+    store_objects(&objects, &get_fixtures_directory());
+    backup::write_backup_fixture().await;
 }
