@@ -176,6 +176,7 @@ FIXED_SCRIPTS = [
     "recall_is_low_for_minority_without_dominant_factor.py",
     "recall_is_low_for_mixtures_of_few_features.py",
     "recreated_namespace_replaces_its_backup.py",
+    "purge_erases_backup_of_lost_nested_branch.py",
     "restart_hides_missing_head_from_backup.py",
     "purge_after_rollback_to_uncopied_deletion_erases_lost_commits.py",
     "decision_on_pending_loss_ends_earlier_loss.py",

@@ -128,6 +128,8 @@ pub(crate) struct DeferredRelease {
     pub(crate) branches: BTreeMap<NamespaceName, Option<u64>>,
     /// Those whose copy has lost commits that need it.
     pub(crate) retaining_branches: BTreeSet<NamespaceName>,
+    /// The branches that were added since, each once.
+    pub(crate) added_branches: BTreeSet<NamespaceName>,
     added_at: Instant,
     /// The time of the next check; `None` during one.
     due_at: Option<Instant>,
@@ -308,6 +310,7 @@ impl BackupQueue {
             release,
             branches: branches.iter().map(|branch| (branch.clone(), None)).collect(),
             retaining_branches: BTreeSet::new(),
+            added_branches: BTreeSet::new(),
             added_at,
             due_at: Some(added_at + self.delay.unwrap_or_default()),
             is_checked: false,

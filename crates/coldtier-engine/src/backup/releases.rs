@@ -1,6 +1,7 @@
 //! Lets the backup drop what collection has found unused, once no copy of a branch needs it.
 //!
-//! A release waits only for the branches that collection has read.
+//! A release waits only for the branches that collection has read. It cannot have read those that only
+//! the lost commits of a branch name. The recovery of that branch lists them, and the release adds them.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -9,7 +10,9 @@ use futures::stream::{self, StreamExt};
 
 use super::Backup;
 use crate::backup_queue::{DeferredRelease, Release};
-use crate::head::{Head, ObjectName};
+use crate::context::create_sweep_context;
+use crate::head::{Head, ObjectName, SUPERSESSION_STEP};
+use crate::retention::holder_list::HolderList;
 use crate::{NamespaceName, Result};
 
 const RELEASE_CONCURRENCY: usize = 64;
@@ -65,8 +68,13 @@ impl Backup {
         let mut verdicts =
             stream::iter(deferred.branches.clone()).map(check_branch).buffered(HEAD_CONCURRENCY);
         let (mut retained_keys, mut retains_all) = (BTreeSet::new(), false);
+        let mut holders = BTreeSet::new();
         deferred.retaining_branches.clear();
         while let Some((verdict, name)) = verdicts.next().await {
+            let verdict = verdict.map(|(verdict, names)| {
+                holders.extend(names);
+                verdict
+            });
             match verdict {
                 Ok(Verdict::Behind(version)) => drop(deferred.branches.insert(name, Some(version))),
                 Ok(Verdict::Diverged { keys, may_have_branches })
@@ -78,6 +86,11 @@ impl Backup {
                 }
                 Ok(_) => drop(deferred.branches.remove(&name)),
                 Err(error) => tracing::debug!(namespace = %name, %error, "cannot read the copy"),
+            }
+        }
+        for holder in holders {
+            if deferred.added_branches.insert(holder.clone()) {
+                deferred.branches.entry(holder).or_default();
             }
         }
         if deferred.is_pending() || retains_all {
@@ -92,19 +105,33 @@ impl Backup {
         })
     }
 
-    /// `version` is the one that the branch `name` had in an earlier check of the release. Only a write
-    /// adds a shared object, so no copy that is in flight can add one to a copy of that version.
-    async fn check_branch(&self, name: &NamespaceName, version: Option<u64>) -> Result<Verdict> {
+    /// Also returns the holders of the branch `name`, if it has ever superseded a copy.
+    async fn check_branch(
+        &self,
+        name: &NamespaceName,
+        version: Option<u64>,
+    ) -> Result<(Verdict, Vec<NamespaceName>)> {
         let [copy, stored] = self.read_both_heads(name).await?;
-        let (copy, head) = (&copy.head, &stored.head);
-        if head.log.find_divergence(&copy.log).is_some() {
-            let objects = copy.list_required_objects().into_keys();
-            let keys = objects.map(|object| object.get_key(name)).collect();
-            return Ok(Verdict::Diverged { keys, may_have_branches: copy.log.may_have_branches() });
+        let mut holders = Vec::new();
+        if [&copy, &stored].iter().any(|s| s.head.log.upload_generation >= SUPERSESSION_STEP) {
+            let list =
+                HolderList::read(&self.primary, name, &create_sweep_context(&self.runtime)).await?;
+            holders.extend(list.entries.iter().map(|entry| entry.get_branch_name().clone()));
         }
-        let version = version.unwrap_or(head.log.snapshot_version);
-        let is_current = copy.log.snapshot_version >= version
-            && list_shared_objects(copy).is_subset(&list_shared_objects(head));
-        Ok(if is_current { Verdict::Current } else { Verdict::Behind(version) })
+        Ok((compare_heads(name, &copy.head, &stored.head, version), holders))
     }
+}
+
+/// `version` is the one that the branch `name` had in an earlier check of the release. Only a write
+/// adds a shared object, so no copy that is in flight can add one to a copy of that version.
+fn compare_heads(name: &NamespaceName, copy: &Head, head: &Head, version: Option<u64>) -> Verdict {
+    if head.log.find_divergence(&copy.log).is_some() {
+        let objects = copy.list_required_objects().into_keys();
+        let keys = objects.map(|object| object.get_key(name)).collect();
+        return Verdict::Diverged { keys, may_have_branches: copy.log.may_have_branches() };
+    }
+    let version = version.unwrap_or(head.log.snapshot_version);
+    let is_current = copy.log.snapshot_version >= version
+        && list_shared_objects(copy).is_subset(&list_shared_objects(head));
+    if is_current { Verdict::Current } else { Verdict::Behind(version) }
 }

@@ -72,3 +72,38 @@ async fn copy_of_a_lost_branch_outlasts_the_recovery_of_its_source() {
         fixture.node.assert_ids(0..3000).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn copy_of_a_lost_nested_branch_outlasts_the_purges_of_its_sources() {
+    for (recovery, depth) in [("restore", 2), ("overwrite", 2), ("deletion", 2), ("restore", 3)] {
+        let mut fixture = Fixture::start().await;
+        let names = [&["source", "child", "grandchild"][..depth], &["repository"]].concat();
+        let nodes = Vec::from_iter(names.iter().map(|name| fixture.node.select_namespace(name)));
+        nodes[0].write_rows(create_upsert(0..3000)).await.unwrap();
+        for pair in nodes.windows(2) {
+            pair[1].clone_namespace(&pair[0], CloneMode::Branch).await.unwrap();
+        }
+        fixture.wait_for_backup().await;
+        lose_objects(&fixture.node.store, |key| nodes.iter().any(|node| belongs_to(node, key)));
+        drop(nodes);
+        fixture.fail_over().await;
+        fixture.wait_for_backup().await;
+
+        for node in names[..depth].iter().map(|name| fixture.node.select_namespace(name)) {
+            let (engine, options) = (&node.engine, node.create_options());
+            match recovery {
+                "restore" => drop(fixture.restore_from_backup(&node, &node).await.unwrap()),
+                "overwrite" => drop(engine.overwrite_backup(&node.name, options).await.unwrap()),
+                _ => {}
+            }
+            drop(node.delete_namespace().await);
+            // It can fail while the scan for lost checkpoints runs.
+            drop(engine.purge_namespace(&node.name).await);
+        }
+        let source = fixture.node.select_namespace("source");
+        sweep_and_collect(&[&source]).await;
+        println!("restoring the branch at depth {depth} after the {recovery}");
+        fixture.restore_from_backup(&fixture.node, &fixture.node).await.unwrap();
+        fixture.node.assert_ids(0..3000).await;
+    }
+}
