@@ -13,3 +13,5 @@ The further 202 is inferred from the log: a client's request arrived after the c
 **Test.** None. The seed was not replayed with the change, since the product has changed its schedule.
 
 **Remains.** With the default log, this takes 4,096 writes before the takeover, or a log that keyed writes have filled and one further write. `unknown_outcome` would then describe the result better than the 400.
+
+**Correction.** It was [a bug of the product](applied-operation-gets-refusal-of-repeat.md), which is fixed from format version 5. The check makes this exception only below that.

@@ -48,8 +48,8 @@ pub(crate) async fn send_polled_write(
     let mut challenge_count = 0;
     while response.status() == StatusCode::ACCEPTED {
         world.count_event(if challenge_count == 0 { "challenges" } else { "repeated challenges" });
-        // A further 202 leaves the outcome unknown, so its poll may repeat a commit.
-        if challenge_count > 0 {
+        // A known issue: below format version 5, this poll can get the refusal of a repeat.
+        if challenge_count > 0 && world.read_format_version() < 5 {
             world.checker.lock().record_repeated_poll(id);
         }
         challenge_count += 1;

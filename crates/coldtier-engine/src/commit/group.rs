@@ -363,6 +363,7 @@ async fn apply_pending(
             order?;
             let is_ambiguous_retry =
                 receipt::is_ambiguous_attempt(&head.log, options, receipt_time);
+            let is_applied = receipt::has_operation_fingerprint(&head.log, options);
             let position = options.position.as_ref();
             let scope = &CommitScope { is_ambiguous_retry, position, ..*scope };
             let was_unchanged = head.contents.as_ref().is_some_and(Contents::is_unchanged_branch);
@@ -372,7 +373,7 @@ async fn apply_pending(
                 CommitError::Failed(cause)
                     if is_ambiguous_retry
                         && cause.is_refusal()
-                        && !mutation.is_repeat_refusal(cause) =>
+                        && (is_applied || !mutation.is_repeat_refusal(cause)) =>
                 {
                     EngineError::AmbiguousRetry.into()
                 }

@@ -159,6 +159,14 @@ pub(super) fn is_ambiguous_attempt(log: &Log, options: &WriteOptions, time: Rece
     has_fingerprint || (options.idempotency.is_none() && !history.is_complete_since(since_ms))
 }
 
+/// Reports whether the write is a confirmed operation whose own id is in the history of `log`. Its client
+/// has sent only one request, so it would not take a refusal for that of a repeat.
+pub(super) fn has_operation_fingerprint(log: &Log, options: &WriteOptions) -> bool {
+    options.attempt.is_some_and(|attempt| attempt.operation_started_at.is_some())
+        && (log.request_history.as_ref())
+            .is_some_and(|requests| requests.contains_request(options.commit_id as u64))
+}
+
 impl Committer {
     pub(crate) fn read_receipt_time(&self, slot: u16) -> ReceiptTime {
         let period = self.ownership.get_confirmed_period(slot);

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use coldtier_engine::{
-    EngineConfig, EngineError, Idempotency, RequestAttempt, WriteArrival, WriteFraming,
-    WriteOptions,
+    CloneMode, EngineConfig, EngineError, Fingerprints, Idempotency, NamespaceName, RequestAttempt,
+    WriteArrival, WriteFraming, WriteOptions,
 };
 use coldtier_runtime::{BlockingClass, Instant, Platform, Runtime, TaskClass, VirtualPlatform};
 use futures::future::{BoxFuture, join_all};
@@ -298,4 +298,31 @@ async fn retry_is_ambiguous_for_ten_minutes_after_a_write_without_a_history() {
         sleep_seconds(601).await;
         assert!(upsert_without_key(&node, 3, 1).await);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn applied_operation_gets_no_refusal_after_its_receipt() {
+    let node = TestNode::start_owner().await;
+    node.write_rows(create_upsert(0..3)).await.unwrap();
+    let (destination, started_at) =
+        (NamespaceName::parse("destination").unwrap(), Some(node.runtime.now()));
+    let create_options = |commit_id, retry_count| {
+        let attempt = create_attempt(0, retry_count).with_confirmation(started_at);
+        let attempt = Some(attempt.with_fingerprints(Fingerprints::CommitIdAndBody));
+        WriteOptions { commit_id, attempt, ..node.create_options() }
+    };
+    let branch =
+        |options| node.engine.clone_namespace(&node.name, &destination, CloneMode::Branch, options);
+    branch(create_options(7, 0)).await.unwrap();
+    sleep_seconds(200).await;
+    let repeat = branch(create_options(7, 1)).await;
+    assert!(matches!(repeat, Err(EngineError::AmbiguousRetry)), "{repeat:?}");
+    // This operation has not applied.
+    let other = branch(create_options(8, 1)).await;
+    assert!(matches!(other, Err(EngineError::InvalidRequest(_))), "{other:?}");
+
+    node.engine.delete_namespace(&destination, create_options(9, 0)).await.unwrap();
+    sleep_seconds(200).await;
+    let repeat = node.engine.delete_namespace(&destination, create_options(9, 1)).await;
+    assert!(matches!(repeat, Err(EngineError::AmbiguousRetry)), "{repeat:?}");
 }
