@@ -218,8 +218,9 @@ impl Checker {
             Reply::Error(error) => {
                 self.check_write_error(id, error)?;
                 let denies_application = matches!(&*error.code, "unavailable" | "overloaded");
-                let may_be_retry =
-                    !denies_application && self.may_lack_receipt(id.write_index, 0, now);
+                // A repeat that cannot read the head cannot find its receipt. A 500 promises nothing.
+                let may_be_retry = error.code == "internal"
+                    || (!denies_application && self.may_lack_receipt(id.write_index, 0, now));
                 match self.get_attempt(id).confirmation {
                     Confirmation::RepeatedPoll if may_be_retry => Ok(()),
                     _ => self.check_refusal(id),
