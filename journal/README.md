@@ -34,6 +34,7 @@ the code of its time; the [manual](../README.md#documentation) describes today's
 - [Replicas that answer before they are loaded](cold-replicas.md)
 - [The heaviest cold queries, and large namespaces](cold-tail.md)
 - [The commit log is one swapped object](commit-log.md)
+- [Why a large namespace in one bucket recovers slowly](concurrent-loads.md)
 - [Confirmation of every route and SDK](confirmation-of-every-route.md)
 - [What a congested node may attempt and move](congested-membership.md)
 - [Congestion control](congestion-control.md)
@@ -41,6 +42,7 @@ the code of its time; the [manual](../README.md#documentation) describes today's
 - [A window for the reads of copies](copy-window.md)
 - [Cosine bounds](cosine-bounds.md)
 - [Aggregates, asynchronous copies and pinning](current-sdk.md)
+- [Lost commits end only by a decision that names them](decisions-on-losses.md)
 - [The rows of a large write stay in its body](deferred-rows.md)
 - [Denoised estimates for isotropic queries](denoised-estimates.md)
 - [Ending the support for earlier nodes, and upgrading their data](earlier-formats.md)
@@ -139,6 +141,7 @@ the code of its time; the [manual](../README.md#documentation) describes today's
 - [Bounds that the units of a query share](shared-bounds.md)
 - [Short codes for the unlikely clusters of a large column](short-codes.md)
 - [The simulated store](simulated-store.md)
+- [Encryption, pages and repeated polls in the simulation](simulation-workloads.md)
 - [Deterministic simulation](simulation.md)
 - [Slow nodes](slow-nodes.md)
 - [Slow queries of many namespaces](slow-tenants.md)

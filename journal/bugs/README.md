@@ -7,6 +7,7 @@ Each entry has a bug's trigger, cause and fix.
 - [Abandoned upsert undoes filter write](abandoned-upsert-undoes-filter-write.md)
 - [An absent name depended on listings](absent-name-needs-listing.md)
 - [`ANN` pages repeat a row across the upgrade from 0.4.0](ann-pages-repeat-rows-across-upgrade.md)
+- [The poll of an applied branch gets a 400](applied-operation-gets-refusal-of-repeat.md)
 - [The retry of an applied write got a refusal](applied-retry-gets-refusal.md)
 - [A link that was slow in one direction reordered writes](asymmetric-link-reorders-writes.md)
 - [The asynchronous copy was neither ordered, confirmed nor deduplicated](asynchronous-copy-bypasses-write-protocol.md)
@@ -45,6 +46,7 @@ Each entry has a bug's trigger, cause and fix.
 - [`code-search` uploaded ignored files from a hook of a linked worktree](code-search-hook-in-linked-worktree.md)
 - [`code-search sync` failed in a git hook of a checkout with a submodule](code-search-submodule-in-git-hook.md)
 - [A cold node with a slow link is demoted late](cold-node-with-slow-link-is-not-demoted.md)
+- [On a promoted backup, each cold query waits 500 ms for the key's lost region](cold-query-waits-for-lost-region.md)
 - [Cold scans block the reads of other tenants](cold-scans-block-other-tenants.md)
 - [A slowdown of the store for 5 s filled a node's link indefinitely](collapse-1-slowdown-fills-link-indefinitely.md)
 - [A cache loss on slow links failed most queries for minutes](collapse-2-cache-loss-on-slow-links.md)
@@ -87,6 +89,7 @@ Each entry has a bug's trigger, cause and fix.
 - [One damaged namespace stopped the backup's reported time](damaged-namespace-stops-reported-time.md)
 - [One damaged segment stalled the sweep, and made a purge a 429](damaged-segment-stalls-sweep.md)
 - [Damage in either store stopped a backup until an operator acted](damaged-segment-stops-backup.md)
+- [The decision on one loss ended another](decision-ends-another-loss.md)
 - [A delayed challenge backdated the newer write](delayed-challenge-backdates-newer-write.md)
 - [An abandoned write recreated a deleted namespace](delayed-write-recreates-namespace.md)
 - [Deleting thousands of branches made purges of other namespaces fail](deleted-branches-saturate-storage.md)
@@ -109,10 +112,12 @@ Each entry has a bug's trigger, cause and fix.
 - [Two filters verify many rows of an index of 0.2.0](earlier-indexes-verify-many-rows.md)
 - [A pause that had ended delayed a later failover](earlier-pause-delays-failover.md)
 - [An evicted node of an earlier release lists only some namespaces (open)](earlier-release-lists-some-namespaces.md)
+- [A column of concatenated base64 vectors is refused if its JSON has escapes](escaped-base64-column-is-refused.md)
 - [An eventual query pinned a purged snapshot again](eventual-query-pins-purged-snapshot.md)
 - [On a slow store, an evicted node did not replace stopped members](evicted-node-leaves-slow-cluster-empty.md)
 - [Large writes and many connections exceed the memory bound](exceptions-to-the-memory-bound.md)
 - [An evicted 0.2.0 node stayed ready for reads](excluded-node-stays-ready.md)
+- [`explain_query` omitted rounds of a large namespace](explained-query-omits-rounds.md)
 - [A killed export blocked all later ones to a read-only file](export-blocked-by-read-only-partial-file.md)
 - [`export` kept its small pages after a few large rows](export-keeps-small-pages.md)
 - [An export with the `code` tokenizer could not be restored below format version 3](export-refused-before-format-3.md)
@@ -164,6 +169,7 @@ Each entry has a bug's trigger, cause and fix.
 - [A copy that outlasted the sweep interval never committed](hang-sweep-restarts-copy.md)
 - [One namespace's hanging reads blocked all copies from its bucket](hanging-copy-blocks-other-tenants.md)
 - [Closing a scratch file blocked merges and request threads](hanging-scratch-close.md)
+- [While the reads that verify one copy hung, another copy got a 503](hanging-verification-fills-bulk-window.md)
 - [Late heartbeats opened connections faster than a proxy accepted them](heartbeat-connection-storm.md)
 - [Token filters with many identifiers exhausted the memory of several nodes](identifier-filters-exhaust-memory.md)
 - [The prefix `fileNa` missed `filename`](identifier-prefix-required-its-parts.md)
@@ -180,6 +186,7 @@ Each entry has a bug's trigger, cause and fix.
 - [Writes during an import of lost commits shadowed it, or restarted it forever](import-races-for-versions.md)
 - [`import` refused a changed type or metric of a Parquet export](import-refuses-changed-type.md)
 - [`import` refused an exported row of control characters](import-refuses-escaped-row.md)
+- [`import` refuses the floats that RapidJSON prints](import-refuses-floats-of-rapidjson.md)
 - [`import` refused `[null]` among lists of objects](import-refuses-list-of-nulls.md)
 - [`import` refused an export with many sparse attributes](import-refuses-sparse-attributes.md)
 - [`import` rounded an integer in a Parquet decimal with a scale](import-rounds-integral-decimal.md)
@@ -189,10 +196,12 @@ Each entry has a bug's trigger, cause and fix.
 - [An interrupted import leaves a part of a row that exceeds one write](interrupted-import-leaves-partial-row.md)
 - [An expired certificate replaced a valid one](invalid-certificate-replaces-valid-one.md)
 - [A large JavaScript float blocks the widening of its attribute](javascript-float-blocks-widening.md)
+- [A node did not join while large packets were lost](join-fails-while-large-packets-are-lost.md)
 - [A join skipped its preload on a slow store](join-skips-preload.md)
 - [A joining node loaded nothing before it took its slots](joining-node-skips-preload.md)
 - [Many joins throttled the routing map](joins-throttle-the-map.md)
 - [A revocation in a key file with a byte-order mark had no effect](key-file-byte-order-mark.md)
+- [A key with the same body on another route discarded a request](key-on-another-route-discards-request.md)
 - [Keyword queries that return fewer rows than in 0.2.0](keyword-rows-that-only-0.2.0-returned.md)
 - [The writes of the Go and Java SDKs were not confirmed](known-1-2-go-and-java-writes-were-unconfirmed.md)
 - [A late repeat of a poll reported a second attempt](known-18-late-poll-reports-second-attempt.md)
@@ -214,8 +223,10 @@ Each entry has a bug's trigger, cause and fix.
 - [A tenant could name any encryption key](known-45-tenant-names-any-encryption-key.md)
 - [A write condition's automaton was built again for each row](known-47-condition-pattern-for-each-row.md)
 - [known-5, known-6: one lost or rolled-back record destroyed a branch](known-5-6-single-record-of-a-branch.md)
+- [known-50: a shared storage fault evicted a node that already was a suspect](known-50-shared-fault-evicts-earlier-suspect.md)
 - [known-52: a move refused a delayed write that overlapped nothing](known-52-move-refuses-disjoint-write.md)
 - [known-55: a deploy restarted a slow write, which outlasted its deadline](known-55-deploy-restarts-slow-write.md)
+- [A refusal and two waits of writes that remain](known-56-76-waits-and-refusals-of-writes.md)
 - [A burst of compressed writes gets some 503s](known-57-compressed-bursts-reach-deadline.md)
 - [A slow or hanging scratch disk failed ordinary patches](known-58-patch-waits-for-scratch-disk.md)
 - [Four limits of queries that remain](known-59-66-75-77-not-fixed.md)
@@ -229,6 +240,7 @@ Each entry has a bug's trigger, cause and fix.
 - [A namespace's backup stopped until an operator acted](known-7-backup-stops-after-lost-commits.md)
 - [A hard query allocated the whole block of each row](known-70-hard-query-allocates-whole-blocks.md)
 - [The scan of a regular expression behind `ANN` used one node](known-74-scan-behind-ann-uses-one-node.md)
+- [Limits of failover and handovers that remain](known-limits-of-failover.md)
 - [Large requests failed indefinitely if every link lost large packets](large-packets-lost-on-every-link.md)
 - [Large patch loses extended deadline](large-patch-loses-extended-deadline.md)
 - [A large patch got a 429 after it had read or built rows](large-patch-refused-after-its-start.md)
@@ -254,6 +266,7 @@ Each entry has a bug's trigger, cause and fix.
 - [A merge of long keys with one prefix exceeded the memory bound](long-keys-with-one-prefix-exceed-memory-bound.md)
 - [Long links counted as congestion](long-links-count-as-congestion.md)
 - [A list of over 4.19M elements parsed only as the first value of its body](long-list-parses-only-as-first-value.md)
+- [An SDK call of over a minute never ended](long-operation-restarts-with-each-poll.md)
 - [An order by long keys with one prefix was refused in many namespaces](long-tied-keys-refuse-query.md)
 - [A long Turkish word in capitals had no highlight](long-turkish-word-had-no-highlight.md)
 - [An expired `Idempotency-Key` discarded a write](loss-1-expired-idempotency-key.md)
@@ -325,6 +338,7 @@ Each entry has a bug's trigger, cause and fix.
 - [A negated glob from an empty list deleted every row](negated-glob-of-empty-list.md)
 - [`NotEq` counted as two operators](negated-operator-count.md)
 - [A new node misjudged the time of a commit from before its start](new-node-misjudges-earlier-commit.md)
+- [After a restart, the backup's time passed the uncopied write of a missing head](new-owner-omits-missing-head.md)
 - [New pins kept the objects of deleted rows](new-pins-keep-erased-rows.md)
 - [The outage of another bucket failed a restore from the backup](next-bucket-blocks-backup-restore.md)
 - [`$ref_new` refused attributes of different numeric types](numeric-reference-types.md)
@@ -333,7 +347,7 @@ Each entry has a bug's trigger, cause and fix.
 - [One of two nodes that could not write to the store was never evicted](one-of-two-nodes-cannot-write.md)
 - [Writes stayed blocked if half of the nodes accepted no connections](one-way-majority-vetoes-takeovers.md)
 - [Open findings of the simulation](open-findings-of-the-simulation.md)
-- [Open bugs beside the fixes of backups and of large packets](open-finds-of-the-last-fixes.md)
+- [Bugs beside the fixes of backups and of large packets](open-finds-of-the-last-fixes.md)
 - [A code index of 0.2.0 mishandled an operand with two symbols](operand-with-two-symbols.md)
 - [An attribute named `Attribute` or `Highlight` could not be ordered by](operator-named-attribute.md)
 - [A query that is nearly orthogonal to all rows reads most of them](orthogonal-query-reads-most-rows.md)
@@ -347,7 +361,9 @@ Each entry has a bug's trigger, cause and fix.
 - [One bit in a Parquet export hid its checksum and its schema](parquet-footer-hides-checksum.md)
 - [Partial faults blocked writes while 0.2.0 members remained](partial-faults-during-an-upgrade.md)
 - [Partial patch repeats never end](partial-patch-repeats-never-end.md)
+- [`ApproxPercentile` returns 0 for a subnormal value](percentile-of-subnormal-values-is-zero.md)
 - [A pin of a former owner served purged rows](pin-of-former-owner-outlasts-purge.md)
+- [A pin from before a rotation served its rows after its key was revoked](pin-outlasts-revocation-after-rotation.md)
 - [A pipeline blocked disjoint writes](pipeline-blocks-disjoint-writes.md)
 - [Pipelined writes got 429s](pipelined-writes-are-overtaken.md)
 - [The precision of a score depended on other rows and operands](precision-of-scores-depended-on-other-rows.md)
@@ -388,8 +404,10 @@ Each entry has a bug's trigger, cause and fix.
 - [Format version 1 stored rows that 0.1.0 calls corrupt](promise-8-version-1-missing-vectors.md)
 - [A deploy failed long copies and purges](promise-9-deploy-fails-copies-and-purges.md)
 - [A hanging bucket stopped the sweep of the others](promise-sweep-of-hanging-bucket.md)
+- [After a promotion, the quota counted a namespace that the backup lacked](promotion-keeps-usage-of-absent-namespace.md)
 - [One overtaken write made a namespace refuse small writes](protection-blocks-disjoint-writes.md)
 - [The audit log called a failed purge successful](purge-audit-outcome.md)
+- [Purges erased the backup's segment of a lost branch of a branch](purge-erases-copy-of-lost-nested-branch.md)
 - [After a second rollback, a purge erased the commits that the first had lost](purge-erases-first-of-two-losses.md)
 - [A purge erased an earlier loss once the latest had no snapshot](purge-erases-undecided-earlier-loss.md)
 - [The repeat of a keyed purge removed newer restore points](purge-ignores-idempotency-key.md)
@@ -400,6 +418,7 @@ Each entry has a bug's trigger, cause and fix.
 - [A purge succeeded although it retained segments that no branch shared](purge-retains-unshared-segments.md)
 - [A purge skipped the cache of an evicted node](purge-skips-absent-node.md)
 - [A purge after a rollback to a deletion erased the lost commits](purge-takes-tombstone-for-deletion.md)
+- [Five costs of queries that exceed their budgets](query-costs-above-their-budgets.md)
 - [Rank fusion ordered ties by rounding error](rank-fusion-ties.md)
 - [Recall was low for a query with a rare and a common topic](recall-is-low-for-query-with-rare-and-common-topic.md)
 - [Recall was low for a query without the rows' dominant factor](recall-is-low-for-query-without-dominant-factor.md)
@@ -411,12 +430,14 @@ Each entry has a bug's trigger, cause and fix.
 - [The recovery of a rolled-back source deleted the last copy of its branch](recovery-of-a-source-deletes-the-copy-of-its-branch.md)
 - [Refused branch operations made each purge of their source fail](refused-branches-block-purge.md)
 - [A merge leaked its output every 2 s while the store refused swaps](refused-merge-leaks-its-output.md)
+- [A drain deadlocked with a purge whose poll it relayed](relayed-poll-of-purge-deadlocks-drain.md)
 - [The release archive had the binary of an earlier commit](release-archive-has-stale-binary.md)
 - [An owner waited for the lost reply of a remote merge](remote-merge-waits-for-lost-reply.md)
 - [A backed-up deletion could not be repaired](repair-cannot-restore-deletion.md)
 - [A repair cleared `read_only`, or was refused because of it](repair-clears-read-only.md)
 - [A repair under a disabled key dropped the restore point of a deletion](repair-drops-deletion-point-of-revoked-key.md)
 - [A repair omitted a write that the owner copied meanwhile](repair-races-with-copy-of-cached-head.md)
+- [A repair restored an undecided earlier loss instead of the latest rows](repair-restores-undecided-earlier-loss.md)
 - [A repair reverted a backed-up key rotation](repair-reverts-key-rotation.md)
 - [One regular expression exhausted the memory of several nodes](repeated-alternatives-exhaust-memory.md)
 - [The keyed repeat of a metadata update returned a later state](repeated-metadata-update.md)
@@ -425,6 +446,7 @@ Each entry has a bug's trigger, cause and fix.
 - [A node deleted the segment of a swap that conflicted with itself](repeated-swap-conflicts-with-itself.md)
 - [A repeated swap got `unavailable` and applied](repeated-swap-reported-as-unavailable.md)
 - [A node deleted the segment of an applied swap whose head it could not read](repeated-swap-with-unreadable-head.md)
+- [The repeat of a write is billed again](repeated-write-is-billed-again.md)
 - [A growing response buffer exceeded the memory bound](response-buffer-growth.md)
 - [A restore on a node with the lost head dropped the writes after a rollback](restore-on-former-owner-drops-later-writes.md)
 - [A restore point kept a deleted row past the erasure deadline](restore-point-outlasts-erasure-deadline.md)
@@ -437,6 +459,8 @@ Each entry has a bug's trigger, cause and fix.
 - [A retry after a long timeout applied twice](retry-with-long-timeout-applies-twice.md)
 - [A returned write followed a newer one](returned-write-follows-newer-one.md)
 - [A reverted schema change took down a ready index](reverted-schema-removes-index.md)
+- [One tenant's revoked key delayed the pin copies of all others](revoked-key-delays-pin-copies.md)
+- [The revoked key of a deleted namespace blocked the repair of its successor](revoked-key-of-deleted-namespace-blocks-repair.md)
 - [Overwrites in the disk cache counted as disk errors](ring-overwrite-counts-as-error.md)
 - [A rollback of a branch index went unnoticed](rolled-back-branch-index.md)
 - [A row with over 8.5M array elements failed an export](row-of-many-elements-fails-export.md)
@@ -465,7 +489,12 @@ Each entry has a bug's trigger, cause and fix.
 - [Another node's refusal answered an attempt that had applied](shared-refusal-answers-applied-attempt.md)
 - [Short codes missed the neighbors of a rare topic](short-codes-miss-rare-topics.md)
 - [A chain of short-lived branches restored no lost reference](short-lived-branches-after-lost-index.md)
+- [Clients with a short timeout hid the loss of large packets](short-timeout-hides-loss-of-large-packets.md)
 - [A shrinking set of replicas lost all of them](shrinking-replica-set-loses-all-replicas.md)
+- [A shutdown dropped both copies of an unpolled write](shutdown-releases-second-copy-of-body.md)
+- [The simulation did not count the poll after a further 202 as a repeat](simulation-ignores-a-poll-after-a-further-challenge.md)
+- [The simulation took a documented exclusion for a false backup time](simulation-ignores-exclusions-of-the-backup-time.md)
+- [The simulation took the 500 of a repeated poll for a refusal](simulation-takes-a-500-for-a-refusal.md)
 - [A slow condition on few rows refused all writes](slow-condition-on-few-rows.md)
 - [Slow connections shrink the window on an idle link](slow-connections-shrink-window.md)
 - [Slow downloads blocked other namespaces' queries](slow-downloads-block-queries.md)
@@ -484,10 +513,12 @@ Each entry has a bug's trigger, cause and fix.
 - [The statistics of a score were copied for each unit](statistics-grow-with-units.md)
 - [The backup's time excluded a namespace that its status no longer named](status-omits-excluded-namespace.md)
 - [`configuracion` misses `configuración` (specified)](stemming-before-folding.md)
+- [A stop of all nodes lost usage counts](stop-of-all-nodes-loses-usage.md)
 - [An identifier of stop words scanned all text](stop-word-identifier-scans-all-text.md)
 - [A striped copy failed while a larger one ran](striped-copy-waits-until-its-deadline.md)
 - [Rows with a subnormal score were left out](subnormal-scores.md)
 - [The sweep stored deleted branch references again](sweep-restores-deleted-references.md)
+- [The sweep never erased a dropped attribute of an idle encrypted namespace](sweep-skips-rewrite-of-sealed-head.md)
 - [A symbol in the operand turned off matching by parts](symbol-beside-identifier-parts.md)
 - [`#name#` matched `#name #other`](symbol-of-a-neighbor.md)
 - [The record of a takeover outlived a permanent shrink](takeover-record-outlives-a-shrink.md)
@@ -497,12 +528,16 @@ Each entry has a bug's trigger, cause and fix.
 - [A store's throttling with status 400 was not retried](throttling-with-status-400.md)
 - [A time selected the wrong snapshot after a repair](time-selection-after-repair.md)
 - [After an import of lost commits, a time selected an older snapshot](time-selects-wrong-snapshot-after-import.md)
+- [Requests that timed out raised no alert](timed-out-requests-raise-no-alert.md)
+- [An upload that its client abandons raises no alert](timed-out-upload-raises-no-alert.md)
 - [Capitals changed which words a Turkish index of 0.2.0 dropped](turkish-capitals-changed-dropped-words.md)
 - [A Turkish index of 0.2.0 missed `İti`](turkish-stem-of-one-letter.md)
 - [A Turkish stop word in an identifier in capitals misses rows](turkish-stop-word-in-identifier-misses-rows.md)
 - [A Turkish word that resembles a stop word had no highlight](turkish-word-dropped-as-stop-word-had-no-highlight.md)
 - [The retry of an unapplied write is refused after an upgrade (open)](unapplied-retry-after-upgrade.md)
+- [After a rollback to an uncopied deletion, a purge erased the later commits](uncopied-deletion-erases-later-commits.md)
 - [Results of uneven rows, and groups, exceeded the memory bound](uneven-results-exceed-memory-bound.md)
+- [Unpolled compressed writes refused those of other keys](unpolled-attempt-holds-memory-of-owner.md)
 - [Slow listings of new names blocked a node's reads](unpolled-listing-keeps-its-permit.md)
 - [Unread responses and large results exceeded the memory bound](unread-responses-and-large-results.md)
 - [A deploy after a load left the namespace unsettled](unsettled-after-deploy.md)
@@ -568,4 +603,4 @@ Each entry has a bug's trigger, cause and fix.
 - [`ANN` pages of one version repeated rows across a merge](wrong-7-pages-across-a-merge.md)
 - [A retry reported a won compare-and-set as lost](wrong-8-retry-hides-false-condition.md)
 - [Strong reads went backwards](wrong-9-strong-reads-go-backwards.md)
-- [A wrong clock prolongs an `Idempotency-Key`](wrong-clock-prolongs-idempotency-key.md)
+- [A wrong clock prolonged an `Idempotency-Key`](wrong-clock-prolongs-idempotency-key.md)

@@ -29,6 +29,7 @@ DETERMINISTIC_SCRIPTS: list[str] = [
 # The triggers of these depend on timing, so a pass does not fail the suite. A failed set-up does: see setup_steps.py.
 TIMED_SCRIPTS = [
     "cold_query_waits_for_lost_region.py",
+    "timed_out_uploads_raise_no_alert.py",
     "revocation_leaves_plaintext_in_memory.py",
     "held_replica_misses_writes_after_rollback.py",
     "bucket_faults_block_writes.py",
