@@ -522,6 +522,7 @@ Each entry has a bug's trigger, cause and fix.
 - [A symbol in the operand turned off matching by parts](symbol-beside-identifier-parts.md)
 - [`#name#` matched `#name #other`](symbol-of-a-neighbor.md)
 - [The record of a takeover outlived a permanent shrink](takeover-record-outlives-a-shrink.md)
+- [The test objects of an outage are deleted one at a time](test-objects-are-deleted-one-at-a-time.md)
 - [Throttled PUTs of all nodes evicted healthy ones](throttled-writes-evict-healthy-nodes.md)
 - [Light throttling refused first writes](throttled-writes-test-depends-on-seed.md)
 - [Throttling restarted the scan after a lost index](throttling-restarts-branch-scan.md)

@@ -4,12 +4,16 @@ use std::sync::Arc;
 
 use coldtier_runtime::Runtime;
 use coldtier_storage::{Storage, StorageError};
+use futures::{StreamExt, TryStreamExt, stream};
 
 use super::takeover::TakeoverProtocol;
 use crate::health::find_test_prefix;
 use crate::peer::{StoreProofs, create_record_context, list_keys};
 use crate::timing::{PROOF_GRACE_PERIOD, PROOF_SWEEP_INTERVAL};
 use crate::view::View;
+
+/// The outage of a bucket can leave hundreds of test objects.
+const DELETION_CONCURRENCY: usize = 8;
 
 pub(crate) struct RecordSweeper {
     pub(crate) runtime: Runtime,
@@ -31,10 +35,10 @@ impl RecordSweeper {
         if !keys.is_empty() {
             self.runtime.sleep(PROOF_GRACE_PERIOD).await;
         }
-        for key in keys {
-            self.storage.delete_object(&key, &create_record_context(&self.runtime)).await?;
-        }
-        Ok(())
+        let delete_key = |key: String| async move {
+            self.storage.delete_object(&key, &create_record_context(&self.runtime)).await
+        };
+        stream::iter(keys).map(Ok).try_for_each_concurrent(DELETION_CONCURRENCY, delete_key).await
     }
 
     pub(crate) async fn sweep_proofs_periodically(self: Arc<Self>) {
