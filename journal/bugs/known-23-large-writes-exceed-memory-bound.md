@@ -23,3 +23,4 @@ These are single runs in MiB with a bound of 768, before on a release build and 
 | `--body-without-scratch-disk` | 250 MB of filterable strings | 1,375 | 622 |
 
 `--short-elements` stays among the timed scripts, because a debug build needs 25 to 30 s of its 40.
+On saturated cores it missed that deadline, which the script took for a failed set-up, and so failed a run of all checks. It now reports that as the broken promise.

@@ -43,11 +43,15 @@ def write_small_values(cluster: Cluster, is_control: bool) -> None:
     assert start_node(cluster).send_write("a", {"upsert_rows": rows}, timeout=120)[0] == 200
 
 
-def write_short_elements(cluster: Cluster, is_control: bool) -> None:
+def write_short_elements(cluster: Cluster, is_control: bool) -> str | None:
     vector = b",".join([b"1"] * 4096)
     rows = b",".join(b'{"id":%d,"vector":[%b]}' % (index, vector) for index in range(100 if is_control else 32_000))
     write = b'{"distance_metric":"cosine_distance","upsert_rows":[%b]}' % rows
-    assert start_node(cluster).send_write("a", write, timeout=120)[0] == 200
+    status, body = start_node(cluster).send_write("a", write, timeout=120)
+    if status == 503 and "before its deadline" in body["error"]:
+        return "a valid write on an idle node missed its deadline"
+    assert status == 200, (status, body)
+    return None
 
 
 def write_during_schema_change(cluster: Cluster, is_control: bool) -> None:
@@ -185,7 +189,7 @@ def load_namespaces(cluster: Cluster, is_control: bool) -> None:
         list(pool.map(load_namespace, names))
 
 
-TRIGGERS: dict[str, Callable[[Cluster, bool], None]] = {
+TRIGGERS: dict[str, Callable[[Cluster, bool], str | None]] = {
     "--large-body": write_large_body,
     "--small-values": write_small_values,
     "--connections": open_connections,
@@ -211,10 +215,10 @@ TRIGGERS: dict[str, Callable[[Cluster, bool], None]] = {
 def check_memory_bound(cluster: Cluster, is_control: bool) -> str | None:
     cluster.start_store("brief" if "--small-cache" in sys.argv else "instant")
     guard, bound_mib = MemoryGuard(cluster), CACHE_MIB + 512
-    TRIGGERS[sys.argv[2]](cluster, is_control)
+    violation = TRIGGERS[sys.argv[2]](cluster, is_control)
     summary = f"peak resident memory is {guard.peak_mib} MiB, expected at most {bound_mib} MiB"
     print(summary, file=sys.stderr)
-    return summary if guard.peak_mib > bound_mib else None
+    return summary if guard.peak_mib > bound_mib else violation
 
 
 run_check(check_memory_bound)
