@@ -62,6 +62,7 @@ the code of its time; the [manual](../README.md#documentation) describes today's
 - [Measuring the real shape: the fleet corpus, unattended runs and overload](fleet-benchmark.md)
 - [Loads beside queries on a limited link](fleet-loads.md)
 - [The fleet on real machines, step by step](fleet-machines.md)
+- [Full scale with the release's query path](full-scale-release.md)
 - [Full scale with the new read path and format](full-scale-version-2.md)
 - [Full scale with format version 4](full-scale-version-4.md)
 - [Full scale with format version 5](full-scale-version-5.md)

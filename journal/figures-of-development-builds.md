@@ -1,6 +1,6 @@
 # Figures of development builds
 
-These are from development builds of 0.4.0 and 0.5.0. A range covers three runs; the others are single runs, some on a machine with other load. The linked journal entries have the commands.
+These are from development builds of 0.4.0 and 0.5.0. A range covers three runs; the others are single runs, some on a machine with other load. The linked journal entries have the commands. [A later run](full-scale-release.md) replaces the first two rows.
 
 | Measurement | Result | Target |
 |---|---|---|

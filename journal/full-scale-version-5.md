@@ -85,3 +85,5 @@ Recall fixes, task budgets and pins have changed the query path since, and the c
 
 1. On 30 machines: do the busiest namespaces still survive a cache loss as in [cold replicas](cold-replicas.md#measurements)? One machine has neither their links nor their cores.
 2. On 300 machines, with the release's code: how many queries does a cache loss fail now, and is every checked answer right?
+
+[The release's run](full-scale-release.md) has the answers.
