@@ -29,6 +29,7 @@ DETERMINISTIC_SCRIPTS: list[str] = [
 # The triggers of these depend on timing, so a pass does not fail the suite. A failed set-up does: see setup_steps.py.
 TIMED_SCRIPTS = [
     "cold_query_waits_for_lost_region.py",
+    "repair_replaces_namespace_deleted_during_backup_delay.py",
     "timed_out_uploads_raise_no_alert.py",
     "revocation_leaves_plaintext_in_memory.py",
     "held_replica_misses_writes_after_rollback.py",
@@ -178,6 +179,10 @@ FIXED_SCRIPTS = [
     "recall_is_low_for_mixtures_of_few_features.py",
     "recreated_namespace_replaces_its_backup.py",
     "purge_erases_backup_of_lost_nested_branch.py",
+    "repair_replaces_recreated_namespace_before_import.py",
+    "repair_replaces_recreated_namespace_before_import.py --format-4",
+    "repair_with_revoked_earlier_key.py",
+    "repair_with_revoked_earlier_key.py --deleted",
     "restart_hides_missing_head_from_backup.py",
     "purge_after_rollback_to_uncopied_deletion_erases_lost_commits.py",
     "decision_on_pending_loss_ends_earlier_loss.py",

@@ -368,7 +368,9 @@ impl Verifier {
             };
             let is_absent = stored.etag.is_none();
             let divergence = stored.head.log.find_divergence(&copy.head.log);
-            let is_outdated = divergence == Some(Divergence::Proven);
+            // No repair restores the commits that a client's deletion has followed.
+            let is_outdated = divergence == Some(Divergence::Proven)
+                && !stored.head.is_deleted_after(&copy.head.log);
             match is_absent {
                 true if has_marker || is_outdated => return Ok(Err(DamageKind::Missing)),
                 true if self.has_confirmed_marker(name, context).await? => has_marker = true,

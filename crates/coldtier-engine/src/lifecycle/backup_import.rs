@@ -218,6 +218,12 @@ impl<'a> BackupImport<'a> {
         // Above the versions of both heads, and below that of the superseding one.
         let mut free_version =
             log.snapshot_version.max(head.log.snapshot_version) + SUPERSESSION_STEP / 2;
+        // The last version of the latest incarnation that has a successor.
+        let deletions = (log.get_restore_points().get_points().iter())
+            .filter(|point| point.reason == RestorePointReason::NamespaceDeletion);
+        let recreated_version = BTreeSet::from_iter(deletions.map(|point| point.snapshot_version))
+            .into_iter()
+            .nth_back(usize::from(copy.head.contents.is_none()));
         for mut point in log.get_restore_points().get_points().iter().copied().chain(newest) {
             let is_lost = point.reason == RestorePointReason::LostCommits;
             if own_points.contains(&point)
@@ -229,7 +235,7 @@ impl<'a> BackupImport<'a> {
             let is_newest = Some(point) == newest;
             // A tenant gives up the snapshots of a key that it has replaced, but not those of its last one.
             let has_last_key = point.reason == RestorePointReason::NamespaceDeletion;
-            let is_recreated = has_last_key && copy.head.contents.is_some();
+            let is_recreated = Some(point.snapshot_version) <= recreated_version;
             let contents = async {
                 let stored = match is_newest {
                     true => copy.clone(),
