@@ -134,6 +134,7 @@ the code of its time; the [manual](../README.md#documentation) describes today's
 - [Review of the tests that format version 5 changed](review-of-tests-for-format-version-5.md)
 - [Review of the tests for hangs and deploys](review-of-tests-for-hangs-and-deploys.md)
 - [Review of the tests that the speed work changed](review-of-tests-for-speed-work.md)
+- [Review of the tests for the release](review-of-tests-for-the-release.md)
 - [One query on many nodes](scatter.md)
 - [The request scheduler](scheduler.md)
 - [TLS, tenant isolation, limits and fuzzing](security.md)

@@ -164,3 +164,22 @@ The main number shows no gain here. In the run of 759 ms the load generator was 
 
 To find the lost throughput, `e650dd83` and `aab95011` ran at once on the same cores, at a fixed rate, in one pair of profiles each. Vector queries took 5% more samples, a quarter of them in the scan of codes, which the recall fix lengthened.
 The mix took 2% more, on the threads of builds and bulk transfers. Both builds refused some queries of the mix, and the later one some vector queries. No single cause of 12% appeared.
+
+### The release
+
+Command 1 with traffic seed 47, on which nothing was tuned, in three alternating runs of release builds. Each corpus was loaded on `brief`. No query failed, and no checked answer was wrong.
+The throughput is that of `bench run steady --namespaces 4 --saturate --duration 15s --warmup 5s --profile instant --cores-per-node 2`, and with `--mix vector --write-ratio 0`.
+
+| | `e650dd83` | `780cfd1e` |
+|---|---|---|
+| First queries' p99; p99.9, ms | 342, 337, 327; 379, 367, 373 | 324, 322, 319; 363, 359, 346 |
+| Later queries' p99; p50 | 268, 265, 262; 5.2, 6.5, 3.6 | 242, 240, 241; 5.0, 3.8, 4.0 |
+| Requests; MB, for each query | 7.07, 7.05, 7.06; 1.96, 1.96, 1.96 | 7.28, 7.23, 7.21; 1.90, 1.92, 1.90 |
+| Node CPU time for each query, ms | 9.4, 7.7, 5.8 | 7.3, 5.9, 6.1 |
+| The mix with writes, queries a second and core | 534, 444, 530 | 557, 560, 625 |
+| Warm vector queries a second and core | 1,910, 1,775, 2,359 | 1,986, 2,122, 2,166 |
+| Warm p99 with writes, ms | 4.8, 4.9, 4.0 | 4.0, 4.5, not run |
+| The cores' wait for the host, s | 20, **221**, 5 | 4, 44, 2 |
+
+The main number is 4% lower, and 2.6% in the quietest pair. The older build waited longer for the host in every pair, which favors the newer one.
+The earlier loss of 12% of the throughput did not show here, except for vector queries in the quietest pair, which were 8% slower. No change aimed at it.

@@ -436,6 +436,7 @@ Each entry has a bug's trigger, cause and fix.
 - [A backed-up deletion could not be repaired](repair-cannot-restore-deletion.md)
 - [A repair cleared `read_only`, or was refused because of it](repair-clears-read-only.md)
 - [A repair under a disabled key dropped the restore point of a deletion](repair-drops-deletion-point-of-revoked-key.md)
+- [Repairs of recreated namespaces](repair-of-recreated-namespaces.md)
 - [A repair omitted a write that the owner copied meanwhile](repair-races-with-copy-of-cached-head.md)
 - [A repair restored an undecided earlier loss instead of the latest rows](repair-restores-undecided-earlier-loss.md)
 - [A repair reverted a backed-up key rotation](repair-reverts-key-rotation.md)

@@ -10,4 +10,4 @@
 
 **Fix.** Eight deletions run at once.
 
-**Test.** `sweep_deletes_many_test_objects_concurrently`.
+**Test.** `sweep_deletes_many_test_objects_concurrently`. Its first timeout counted one storage delay for each request instead of two, and failed with the fix too.

@@ -29,6 +29,7 @@ DETERMINISTIC_SCRIPTS: list[str] = [
 # The triggers of these depend on timing, so a pass does not fail the suite. A failed set-up does: see setup_steps.py.
 TIMED_SCRIPTS = [
     "cold_query_waits_for_lost_region.py",
+    "rollback_past_repair_breaks_restore_points.py",
     "repair_replaces_namespace_deleted_during_backup_delay.py",
     "timed_out_uploads_raise_no_alert.py",
     "revocation_leaves_plaintext_in_memory.py",

@@ -750,8 +750,8 @@ async fn sweep_deletes_many_test_objects_concurrently() {
     let cluster = TestCluster::start(3).await;
     let store = &cluster.environment.store;
     (0..1000).for_each(|index| store.put_object(&format!("write-test-0/{index}"), "".into()));
-    // The grace period is 25 s, and the deletions take 40 s in sequence.
-    let sweep = timeout(Duration::from_secs(35), cluster.get_cluster(0).sweep_proofs()).await;
+    // The grace period is 25 s, and the deletions take about 80 s in sequence.
+    let sweep = timeout(Duration::from_secs(45), cluster.get_cluster(0).sweep_proofs()).await;
     sweep.expect("the sweep exceeds its timeout").unwrap();
     assert!(!store.list_keys().iter().any(|key| key.starts_with("write-test-")));
 }
