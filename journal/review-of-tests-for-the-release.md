@@ -17,3 +17,5 @@ A model that wrote none of the changes compared `2fce24c9` with `07bce56e`, by r
 | Nine script cases and one recall test must now pass; `pin_survives_deploy.py`; the histories' exit status | Stricter |
 | The histories' generators | As strict. Tokens and restores are added requests, so seeds change again |
 | Other helpers, fixtures and one mutation patch; the deleted `encrypted-simulation.patch` | The same values. `--encrypted` replaces that experiment |
+
+Afterwards, `--short-elements` got its separate check of the bound. The other weaker checks remain, and that change and the later repairs' scripts are unreviewed.

@@ -218,6 +218,8 @@ def check_memory_bound(cluster: Cluster, is_control: bool) -> str | None:
     violation = TRIGGERS[sys.argv[2]](cluster, is_control)
     summary = f"peak resident memory is {guard.peak_mib} MiB, expected at most {bound_mib} MiB"
     print(summary, file=sys.stderr)
+    # Only its deadline is a known issue, so the expected failure must not excuse its memory.
+    assert sys.argv[2] != "--short-elements" or guard.peak_mib <= bound_mib, summary
     return summary if guard.peak_mib > bound_mib else violation
 
 
