@@ -241,6 +241,7 @@ Each entry has a bug's trigger, cause and fix.
 - [A hard query allocated the whole block of each row](known-70-hard-query-allocates-whole-blocks.md)
 - [The scan of a regular expression behind `ANN` used one node](known-74-scan-behind-ann-uses-one-node.md)
 - [Limits of failover and handovers that remain](known-limits-of-failover.md)
+- [Known limits of 0.4.0 that have no entry under their id](known-limits-without-an-entry.md)
 - [Large requests failed indefinitely if every link lost large packets](large-packets-lost-on-every-link.md)
 - [Large patch loses extended deadline](large-patch-loses-extended-deadline.md)
 - [A large patch got a 429 after it had read or built rows](large-patch-refused-after-its-start.md)
