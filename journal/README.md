@@ -24,6 +24,7 @@ the code of its time; the [manual](../README.md#documentation) describes today's
 - [Cheap saves](cheap-saves.md)
 - [The audit of checkpoints](checkpoint-audit.md)
 - [Checkpoints](checkpoints.md)
+- [Checks of the release](checks-of-the-release.md)
 - [Components and health states of the cluster crate](cluster-components.md)
 - [Fewer bytes in a cold vector query](cluster-refinement.md)
 - [The second revision of the code tokenizer](code-tokenizer.md)
