@@ -430,6 +430,7 @@ Each entry has a bug's trigger, cause and fix.
 - [After the recovery of a sharded index, each new branch looked like a loss](recovered-index-hides-new-shards.md)
 - [The recovery of a rolled-back source deleted the last copy of its branch](recovery-of-a-source-deletes-the-copy-of-its-branch.md)
 - [Refused branch operations made each purge of their source fail](refused-branches-block-purge.md)
+- [A confirmed deletion applies after its poll has got a 404](refused-deletion-applies-later.md)
 - [A merge leaked its output every 2 s while the store refused swaps](refused-merge-leaks-its-output.md)
 - [A drain deadlocked with a purge whose poll it relayed](relayed-poll-of-purge-deadlocks-drain.md)
 - [The release archive had the binary of an earlier commit](release-archive-has-stale-binary.md)
