@@ -558,6 +558,7 @@ Each entry has a bug's trigger, cause and fix.
 - [A delete by an unknown attribute removed every row](write-filter-on-unrecorded-name.md)
 - [A key with only `write` read values through its errors](write-key-reads-through-errors.md)
 - [A key with only `write` read values through its filters](write-key-reads-through-filters.md)
+- [A write misses its deadline after the faults have ended](write-misses-deadline-after-faults.md)
 - [A write overtook a queued copy after 2 s](write-overtakes-queued-copy.md)
 - [Recall collapsed for vectors of unequal norms](wrong-1-unequal-norms.md)
 - [The owner served the head from before an unknown outcome](wrong-10-stale-head-after-unknown-outcome.md)
